@@ -49,6 +49,9 @@ paths:
               description: The version of each table that was read or made.
               required: true
               schema: {type: string, examples: ["readings=12,fields=3"]}
+            Apiary-Notice:
+              description: What a DELETE or an UPDATE could not reach, since a materialized view keeps figures of expired rows.
+              schema: {type: string}
             Server-Timing:
               description: Where the time went on this node, up to the first rows, in milliseconds.
               required: true
@@ -246,6 +249,39 @@ paths:
           content:
             application/json:
               schema: {$ref: "#/components/schemas/LoadRecord"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/unsettled/{hash}/{id}:
+    parameters:
+      - name: hash
+        in: path
+        required: true
+        description: A hash of the text of a statement.
+        schema: {type: string, pattern: "^[0-9a-f]{64}$"}
+        example: af1349b9f5f9a1a6a0404dea36dcc9499bcb25c9adc112b7cc9a93cae41f3262
+      - name: id
+        in: path
+        required: true
+        schema: {type: string, maxLength: 64}
+        example: console-1
+    post:
+      operationId: beginChange
+      summary: Record the id under which the console sends a change, unless that change has one already
+      responses:
+        "200":
+          description: The id that now stands, and when it was recorded.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [id, at_ms]
+                properties: {id: {type: string}, at_ms: {type: integer}}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: settleChange
+      summary: Forget that id, since the console has shown the outcome
+      responses:
+        "204": {description: The change no longer has this id.}
         default: {$ref: "#/components/responses/Error"}
 
   /api/v2/write:

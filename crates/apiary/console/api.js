@@ -31,7 +31,7 @@ export function freshId() {
   return ["console", ...Array.from(words, (word) => word.toString(16))].join("-");
 }
 
-async function call(path, options = {}) {
+export async function call(path, options = {}) {
   const headers = { ...options.headers, ...(token() && { Authorization: `Bearer ${token()}` }) };
   const response = await fetch(`v1/${path}`, { ...options, headers, cache: "no-store" });
   if (response.ok) return response;
@@ -60,7 +60,7 @@ export const isInDoubt = (error) => mayPass(error) || error.status >= 500 || Boo
 export const isVerdict = (error) => !isInDoubt(error) && Boolean(error.code) && ![401, 403].includes(error.status);
 
 /** Sends a request that is safe to repeat, again and again for as long as that may help. */
-async function patiently(path, request, onRetry) {
+export async function patiently(path, request, onRetry) {
   let giveUpAt;
   for (;;) {
     try {
@@ -98,7 +98,8 @@ export async function sql(text, { id = freshId(), signal, onRetry, onPart } = {}
     if (state === "cancelled") throw new Refusal(409, "it was cancelled", state);
     throw new Error(`The answer broke off midway, so none of it is shown${failure ? `: ${failure}` : "."}`);
   }
-  return { csv: new Blob(parts, { type: "text/csv" }), versions: response.headers.get("Apiary-Versions") };
+  const [versions, notice] = ["Apiary-Versions", "Apiary-Notice"].map((name) => response.headers.get(name));
+  return { csv: new Blob(parts, { type: "text/csv" }), versions, notice };
 }
 
 /** A browser says little of a connection that failed. */

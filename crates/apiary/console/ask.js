@@ -35,7 +35,7 @@ const editor = byId("sql");
 let tables = [];
 /** Stops waiting for the query in hand, if there is one. */
 let abandon = () => {};
-/** The statement that was started last: `{ sql, id, started, signal, change, isRunning }`. */
+/** The statement that was started last: `{ sql, id, started, signal, isChange, change, isRunning }`. */
 let last = {};
 let followedLink;
 
@@ -84,7 +84,7 @@ function offerExamples() {
 
 /** Puts another question in place of the last one and its answer. Returns false if that is a change under way. */
 function replaceText(text) {
-  if (last.isRunning && last.change) {
+  if (last.isRunning && last.isChange) {
     show(byId("error"), "This change is still running. Wait for it, or cancel it.");
     return false;
   }
@@ -114,12 +114,11 @@ async function run(event) {
   if (sql === last.sql && (event.detail > 1 || started - last.started < DOUBLE_CLICK_MS)) return;
   abandon();
   // A question gets a new id each time, since an old one would give the old rows.
-  const change = verbOf(sql) && unsettled.begin(sql);
-  const id = change?.id ?? api.freshId();
+  let [id, change] = [api.freshId(), undefined];
   const controller = new AbortController();
   const { signal } = controller;
   const seconds = () => ((performance.now() - started) / 1000).toFixed(2);
-  const query = (last = { sql, id, started, signal, change, isRunning: true });
+  const query = (last = { sql, id, started, signal, isChange: Boolean(verbOf(sql)), isRunning: true });
   abandon = () => {
     if (query.isRunning) api.cancel(id).catch(() => {});
     controller.abort();
@@ -128,17 +127,22 @@ async function run(event) {
   clearAnswer();
   setState("Running…", true);
   past.remember(sql);
-  running.began(id, sql);
-  follow(query);
   setTimeout(() => query.isRunning && explain(sql, signal).catch(() => {}), SLOW_MS);
   try {
     const onRetry = (reason) => setState(`Trying again: ${reason}`, true);
-    const { csv, versions } = await api.sql(sql, { id, signal, onRetry, onPart: preview(signal) });
+    // Whoever may not write is told so by the statement's own answer.
+    const unlessForbidden = (error) => (error.status === 403 ? undefined : Promise.reject(error));
+    if (query.isChange) change = await unsettled.begin(sql, id, signal, onRetry).catch(unlessForbidden);
+    id = change?.id ?? id;
+    Object.assign(query, { id, change });
+    running.began(id, sql);
+    follow(query);
+    const { csv, versions, notice } = await api.sql(sql, { id, signal, onRetry, onPart: preview(signal) });
     running.ended(id);
     const [took, answer] = [seconds(), await read(csv)];
     if (signal.aborted) return;
     change?.settle();
-    show(byId("error"));
+    show(byId("error"), ...(notice ? [`Note: ${notice}.`] : []));
     showAnswer(answer, csv);
     const changed = rowsChanged(sql, answer);
     const amount = !csv.size ? "Done" : (changed ?? (answer.isWhole ? count(answer.rows.length, "row") : size(csv.size)));

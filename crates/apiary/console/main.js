@@ -28,6 +28,7 @@ async function refresh() {
   const name = PAGES.has(wanted) ? wanted : "ask";
   for (const other of PAGES.keys()) byId(other).hidden = other !== name;
   for (const link of document.querySelectorAll("nav a")) link.ariaCurrent = link.hash === `#${name}`;
+  PAGES.get(name).turnTo?.(subject);
 
   let pauseMs = PAGES.get(name).refreshEveryMs;
   const watchdog = setTimeout(() => show(byId("trouble"), `This node is not answering. ${staleness()}`), STALE_MS);

@@ -21,10 +21,13 @@ const TYPES = [
 /** The name in the address, as of the latest refresh. An earlier one may end after that. */
 let wanted;
 
-export function refresh(name, scope) {
+/** Another table's form must not take a file while this one's is on its way. */
+export function turnTo(name) {
+  if (name !== wanted) show(byId("table"), element("p.quiet", "Reading…"));
   wanted = name;
-  return draw(scope);
 }
+
+export const refresh = (_, scope) => draw(scope);
 
 async function draw(scope) {
   const { tables } = await api.get("tables");

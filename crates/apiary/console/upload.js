@@ -49,7 +49,14 @@ function form(table, onEnd) {
     Object.assign(input, { disabled: false, value: "" });
     onEnd().catch(() => {});
   };
-  input.onchange = () => input.files.length && add(input.files[0], false);
+  input.onchange = () => {
+    const [file] = input.files;
+    if (!file || input.isConnected) return file && add(file, false);
+    // The page has turned to another table while the file was being chosen.
+    endings = [{ table, text: `${file.name} was not added, since another table is open. Choose it again.`, isAdded: false }];
+    input.value = "";
+    onEnd().catch(() => {});
+  };
   const note = `A CSV file of up to ${MOST_MIB} MiB, whose first line names its columns.`;
   return element("section.card", { id: "upload" }, heading(`Add rows to ${table}`, note, input), outcome);
 }

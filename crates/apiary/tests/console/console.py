@@ -51,7 +51,8 @@ class Console(unittest.TestCase):
         cls.addClassCleanup(playwright.stop)
         # A stranger has pointed this name at the node. No other name can be looked up.
         node = urlparse(URL).hostname
-        names = f"--host-resolver-rules=MAP evil.example {node}, MAP * ~NOTFOUND, EXCLUDE {node}"
+        nodes = ", ".join(f"EXCLUDE {urlparse(it['url']).hostname}" for it in NODES)
+        names = f"--host-resolver-rules=MAP evil.example {node}, MAP * ~NOTFOUND, {nodes}"
         chromium = shutil.which(os.environ["CHROMIUM"])
         assert chromium, "Chromium is not installed"
         cls.browser = playwright.chromium.launch(executable_path=chromium, args=[names])

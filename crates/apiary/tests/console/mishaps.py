@@ -3,7 +3,7 @@
 import tempfile
 
 import console
-from console import URL, apiary
+from console import NODES, URL, apiary
 from playwright.sync_api import expect
 
 FILE = {"name": "rain.csv", "mimeType": "text/csv", "buffer": b"n\n1\n2\n"}
@@ -59,10 +59,53 @@ class Mishaps(console.Console):
         self.expect_status("^1 row written in")
         self.assertEqual(rows_of("unheard"), 1)
 
+    def test_a_change_keeps_its_id_at_another_node(self):
+        apiary("sql", "CREATE TABLE moved (n INT)")
+        first, insert = self.page, "INSERT INTO moved VALUES (1)"
+        request = self.held("**/v1/sql", lambda: self.ask(insert))
+        request.fetch()
+        first.route("**/v1/**", lambda route: route.abort())
+        request.abort()
+        self.expect_status("any other will do")
+        self.page = first.context.new_page()
+        first.close()
+        for node, news, rows in [(1, "applied only once", 1), (2, "s, at|s$", 2), (0, "s, at|s$", 3)]:
+            self.page.goto(NODES[node]["url"])
+            with self.page.expect_response(lambda it: it.request.method == "DELETE"):
+                self.ask(insert)
+            self.expect_status(f"^1 row written in .*({news})")
+            self.assertEqual(rows_of("moved"), rows)
+
+    def test_a_change_that_was_shown_is_new_though_the_swarm_has_not_heard_so(self):
+        apiary("sql", "CREATE TABLE repeated (n INT)")
+        self.page.route("**/v1/unsettled/**", lambda it: it.abort() if it.request.method == "DELETE" else it.continue_())
+        with self.page.expect_event("requestfailed"):
+            self.ask("INSERT INTO repeated VALUES (1)")
+        self.expect_status("^1 row written in")
+        self.page.unroute("**/v1/unsettled/**")
+        self.page.reload()
+        self.ask("INSERT INTO repeated VALUES (1)")
+        self.expect_status("^1 row written in")
+        self.assertEqual(rows_of("repeated"), 2)
+
+    def test_no_file_goes_into_a_table_that_has_just_been_left(self):
+        apiary("sql", "CREATE TABLE east (n INT); CREATE TABLE west (n INT)")
+        self.open_table("east")
+        with self.page.expect_file_chooser() as early:
+            self.page.get_by_label("CSV file").click()
+        request = self.held("**/v1/access", self.page.get_by_role("link", name="west").click)
+        expect(self.page.get_by_label("CSV file")).to_have_count(0)
+        early.value.set_files(FILE)
+        request.continue_()
+        expect(self.page.locator("#table > p")).to_contain_text("east: rain.csv was not added")
+        self.upload()
+        expect(self.page.locator("#upload")).to_contain_text("Added 2 rows")
+        self.assertEqual((rows_of("east"), rows_of("west")), (0, 2))
+
     def test_a_gateways_failure_is_tried_again(self):
         apiary("sql", "CREATE TABLE gated (n INT)")
         self.page.route("**/v1/sql", applied_but_answered(502), times=1)
-        self.ask("INSERT INTO gated VALUES (1)")
+        self.ask("INSERT INTO gated VALUES (7)")
         self.expect_status("^1 row written in")
         self.open_table("gated")
         self.page.route(ROWS, applied_but_answered(504), times=1)

@@ -9,6 +9,7 @@ mod queries;
 mod rows;
 mod running;
 mod sql;
+mod unsettled;
 mod upload;
 
 use std::panic::AssertUnwindSafe;
@@ -58,6 +59,7 @@ pub(super) fn router(readiness: Arc<Readiness>, exposure: Exposure, env: Env) ->
         .route("/v1/sql", post(sql::run))
         .route("/v1/queries", get(running::list))
         .route("/v1/queries/{id}", get(queries::progress).delete(queries::cancel))
+        .route("/v1/unsettled/{hash}/{id}", post(unsettled::begin).delete(unsettled::settle))
         .route("/v1/tables", get(tables))
         .route("/v1/tables/{name}", get(table))
         .route("/v1/tables/{name}/rows", post(rows::append))
