@@ -14,7 +14,7 @@ use anyhow::{Context, Result, ensure};
 const VERSITYGW: &str = "github.com/versity/versitygw/cmd/versitygw@v1.8.0";
 const TELEGRAF: &str = "github.com/influxdata/telegraf/cmd/telegraf@v1.37.2";
 /// With all its plugins it takes many minutes to build, and with these a few seconds.
-const TELEGRAF_TAGS: &str = "custom,inputs.file,inputs.http,inputs.mqtt_consumer,outputs.influxdb,outputs.influxdb_v2,outputs.postgresql,parsers.influx,parsers.json,parsers.value,serializers.influx";
+const TELEGRAF_TAGS: &str = "custom,inputs.file,inputs.http,inputs.mqtt_consumer,outputs.influxdb,outputs.influxdb_v2,outputs.postgresql,parsers.influx,parsers.json,parsers.value,processors.starlark,serializers.influx";
 const INFLUXD: &str = "github.com/influxdata/influxdb/cmd/influxd@v1.8.10";
 const CARGO_DENY: &str = "cargo-deny@0.22.3";
 const REQUIREMENTS: &str = include_str!("../requirements.txt");

@@ -5,7 +5,9 @@ import json
 import os
 import re
 import subprocess
+import threading
 import unittest
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
 
 import adbc_driver_postgresql.dbapi as adbc
@@ -147,6 +149,11 @@ def first_rows(table: str, columns: str) -> list[tuple]:
     return eventually(lambda: sql(f'SELECT {columns} FROM "{table}"'))
 
 
+class Away(BaseHTTPRequestHandler):
+    def do_POST(self) -> None:
+        self.send_error(503)
+
+
 class Agents(unittest.TestCase):
     def start(self, *command: str | Path) -> subprocess.Popen:
         """A program that runs until the test ends."""
@@ -158,17 +165,25 @@ class Agents(unittest.TestCase):
         # The node's loopback address is this cluster's own, so the port is free.
         broker, config = NODES[0]["postgres"].split(":")[0] + ":11883", Path(CLUSTER["dir"]) / "recipes.conf"
         inputs = "".join(re.findall(r"```toml\n(.*?)```", (ROOT / "docs/recipes.md").read_text(), re.DOTALL))
+        # A second output never takes a reading, as the only one does not in an outage. The first shows what Telegraf has read.
+        away = self.enterContext(ThreadingHTTPServer(("127.0.0.1", 0), Away))
+        threading.Thread(target=away.serve_forever, daemon=True).start()
+        self.addCleanup(away.shutdown)
         config.write_text(f"""
             agent = {{ omit_hostname = true, flush_interval = "1s" }}
             {inputs.replace("127.0.0.1:1883", broker)}
             [[outputs.influxdb_v2]]
             urls = ["{URLS[0]}"]
+            [[outputs.influxdb_v2]]
+            urls = ["http://127.0.0.1:{away.server_port}"]
         """)
         self.assertEqual(self.start(os.environ["MQTT"], "broker.py", broker).stdout.readline(), "ready\n")
         self.start(os.environ["TELEGRAF"], "--config", config)
         self.assertEqual(first_rows("moisture", "DISTINCT sensor, value"), [("north", 0.25)])
         uplinks = first_rows("uplinks", 'time, "deviceInfo_deviceName", "object_BatV", "object_water_SOIL"')
-        self.assertEqual(uplinks, [("2026-07-01T12:00:00.500Z", "Gewächshaus 7", 3.3, "23.10")])
+        self.assertEqual(uplinks, [("2026-07-01T12:00:00.500Z", "Gewächshaus 7", 3.3, 23.1)])
+        self.assertEqual(sql('SELECT "object_temp_SOIL_text", object_probe_text FROM uplinks'), [("NULL", "007")])
+        eventually(lambda: first_rows("rain", "count(DISTINCT sensor)") == [(1200,)])
 
     def send_by_telegraf(self, *flushes: str, options: str = "") -> None:
         lines, config = Path(CLUSTER["dir"]) / "lines", Path(CLUSTER["dir"]) / "telegraf.conf"
