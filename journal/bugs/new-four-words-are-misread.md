@@ -1,6 +1,6 @@
 # A column called `float`, a row that `IS NULL`, a zone in minutes, and quoted settings
 
-**Status:** fixed, but for a row that is a column
+**Status:** fixed
 
 **Who found them.** Independent tests of the core, of the clients and of the operator's tools.
 
@@ -14,6 +14,6 @@
 Each wrong result was seen on the earlier build, by hand or by the tester's script. The tests were run only with the fixes.
 
 **An independent attempt to break these** found that `FLOAT E'0.1'` had become four bytes, and that `MINUTE` was refused where Postgres takes it. Both are mended.
-A row that is a column of a subquery is still tested as a whole: `a_row_in_a_column_is_null_if_all_its_values_are`.
+A row that is a column of a subquery was [mended later](new-text-is-taken-for-intervals.md).
 
 **Cost.** None.

@@ -1,6 +1,6 @@
 # A rounded quotient of decimals is a cent short
 
-**Status:** fixed, but for a recursion that mixes quotients and decimals
+**Status:** fixed
 
 An independent test of everyday use left the lead. `round(2.01 / 2, 2)` was 1.0, `floor(1.15 / 0.01)` 114, and `round(avg(x), 2)` of 1.00 and 1.01 was 1.0. Postgres has 1.01, 115 and 1.01.
 
@@ -19,4 +19,4 @@ Tests: the same file, and `a_quotient_is_stored_as_its_digits_would_be`.
 **Arrays and recursions.** An independent test found that `ARRAY[5 / 2.0]::int[]` was `{2}`, and that a recursion's own columns counted as doubles. A cast of an array now rounds its items alike,
 and a recursion's floats have the kinds of its first term. The two tests that were expected to fail became the last lines of `verdicts/decimals.txt`, with more forms. The cost was not timed.
 An independent attempt to break that found a quotient beside a decimal, as in `coalesce(k / 2.0, n)::int`, which passes for a decimal until types are chosen. It is now looked into.
-The same in a recursion's later term is left, for want of time: `a_quotient_beside_a_decimal_in_a_recursion_is_rounded_away_from_zero`.
+The same in a recursion's later term was [fixed later](new-text-is-taken-for-intervals.md).

@@ -135,6 +135,11 @@ impl<'a> Inputs<'a> {
         Inputs(inputs.map(|it| (Arc::clone(it.schema()), kinds(it, outer))).collect(), outer)
     }
 
+    /// Whether the plan has a recursion, whose decimals may yet become doubles.
+    pub(crate) fn has_recursion(&self) -> bool {
+        self.1.keys().any(|it| it.name == "#0")
+    }
+
     /// That of the one column which `USING` makes of those with this `name`.
     fn merged(&self, name: &str) -> Kind {
         let columns = self.0.iter().flat_map(|(schema, kinds)| schema.fields().iter().zip(kinds));

@@ -13,7 +13,8 @@
 //! ```
 //!
 //! DataFusion gives it ten places. Here a cast has more if its value is known to need them, and is [wide](super::wide_decimals)
-//! if that cannot be known. A column [refuses](super::assignment) what it would have to round.
+//! if that cannot be known. It fails for a value that needs more still, and a column [refuses](super::assignment) what it
+//! would have to round.
 
 use apiary_table::digits::Digits;
 use arrow::datatypes::DataType::{self, Decimal128, Decimal256};
@@ -22,7 +23,7 @@ use datafusion::common::{DFSchema, ScalarValue};
 use datafusion::logical_expr::{Expr, ExprSchemable, cast};
 use datafusion::sql::sqlparser::ast::{DataType as SqlType, ExactNumberInfo};
 
-use super::wide_decimals::WIDE;
+use super::wide_decimals::{TO_BE_ROUNDED, WIDE};
 
 const MOST_NARROW_PLACES: i64 = 18;
 
@@ -53,8 +54,8 @@ pub(super) fn type_for(value: &Expr, schema: &DFSchema) -> DataType {
 /// If `call` rounds a wide decimal to a constant number of places, makes an ordinary decimal of the result.
 pub(super) fn narrow_rounded(call: &mut Expr, schema: &DFSchema) -> bool {
     let Expr::ScalarFunction(function) = call else { return false };
-    let ("round" | "trunc" | "floor" | "ceil", [value, places @ ..]) =
-        (function.func.name(), &function.args[..])
+    let (name @ ("round" | "trunc" | "floor" | "ceil"), [value, places @ ..]) =
+        (function.func.name(), &mut function.args[..])
     else {
         return false;
     };
@@ -66,6 +67,20 @@ pub(super) fn narrow_rounded(call: &mut Expr, schema: &DFSchema) -> bool {
         }
         _ => return false,
     };
+    let value = match value {
+        Expr::ScalarFunction(call) => {
+            let is_wrapper = call.name() == "before_rounding";
+            call.args.first_mut().filter(|_| is_wrapper)
+        }
+        value => Some(value),
+    };
+    // A float with more places than fit is too small to be anything but 0 here.
+    if let ("round" | "trunc", Some(Expr::Cast(float))) = (name, value)
+        && *float.field.data_type() == WIDE
+        && float.expr.get_type(schema).is_ok_and(|it| it.is_floating())
+    {
+        float.field = Field::new("", TO_BE_ROUNDED, true).into();
+    }
     *call = cast(std::mem::take(call), Decimal128(DECIMAL128_MAX_PRECISION, places));
     true
 }

@@ -9,9 +9,26 @@
 //!
 //! Arrow applies `NULLS FIRST` and `NULLS LAST` to the items too. So such a key becomes two: whether
 //! it is NULL, and then the key itself in the default order.
+//!
+//! ```sql
+//! SELECT r IS NULL, r IS NOT NULL FROM (SELECT (a, b) AS r FROM (VALUES (NULL, NULL), (1, NULL), (1, 2)) AS u(a, b)) AS t
+//! ----
+//! true false
+//! false false
+//! false true
+//! ```
+//!
+//! A row is NULL if all its values are, and is not NULL if none is. To DataFusion it is a struct, which is there.
 
+use std::sync::Arc;
+
+use arrow::array::{Array, AsArray, BooleanArray};
+use arrow::compute::{and, is_not_null, is_null, or};
+use arrow::datatypes::DataType;
 use datafusion::common::DFSchema;
-use datafusion::logical_expr::{ExprSchemable, SortExpr};
+use datafusion::logical_expr::{Expr, ExprSchemable, SortExpr};
+
+use crate::functions::own::Own;
 
 /// Says whether there was such a key.
 pub(super) fn split_keys(keys: &mut Vec<SortExpr>, schema: &DFSchema) -> bool {
@@ -27,3 +44,43 @@ pub(super) fn split_keys(keys: &mut Vec<SortExpr>, schema: &DFSchema) -> bool {
     }
     keys.len() > before
 }
+
+/// What stands for `test`, if it asks whether a row is NULL. One that is written out in it has [been seen to](super::query_syntax).
+pub(super) fn of_row(test: &Expr, schema: &DFSchema) -> Option<Expr> {
+    let (row, function) = match test {
+        Expr::IsNull(row) => (row, ALL_ARE_NULL),
+        Expr::IsNotNull(row) => (row, NONE_IS_NULL),
+        _ => return None,
+    };
+    let DataType::Struct(values) = row.get_type(schema).ok()? else { return None };
+    // A struct whose fields have names is a value of its own, as in DuckDB.
+    let is_a_row = values.iter().enumerate().all(|(at, it)| *it.name() == format!("c{at}"));
+    let is_written_out = matches!(&**row, Expr::ScalarFunction(call) if call.name() == "struct");
+    (is_a_row && !is_written_out).then(|| function.call(vec![Expr::clone(row)]))
+}
+
+const ALL_ARE_NULL: Own = Own::new(
+    "row_is_null",
+    "a row",
+    |given| Some((given.to_vec(), DataType::Boolean)),
+    |call| {
+        let rows = call.array(0)?;
+        let all = BooleanArray::from(vec![true; rows.len()]);
+        let all =
+            rows.as_struct().columns().iter().try_fold(all, |all, it| and(&all, &is_null(it)?))?;
+        Ok(Arc::new(or(&all, &is_null(&rows)?)?))
+    },
+);
+
+const NONE_IS_NULL: Own = Own::new(
+    "row_is_not_null",
+    "a row",
+    |given| Some((given.to_vec(), DataType::Boolean)),
+    |call| {
+        let rows = call.array(0)?;
+        let mut values = rows.as_struct().columns().iter();
+        Ok(Arc::new(
+            values.try_fold(is_not_null(&rows)?, |none, it| and(&none, &is_not_null(it)?))?,
+        ))
+    },
+);

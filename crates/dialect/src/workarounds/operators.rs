@@ -168,9 +168,8 @@ impl ExprPlanner for Operators {
 
             (a, _, b) if is_in_doubles([(&left, a), (&right, b)], op == Multiply, op == Divide) => {
                 (left, right) = (as_type(left, a, &Float64), as_type(right, b, &Float64));
-                if quoted.contains(&true) || !a.is_floating() && !b.is_floating() {
-                    mark_guesses([&mut left, &mut right], [a, b].map(|it| *it != Float64));
-                }
+                // The float may be a quotient, and so to Postgres a `numeric` like the decimal beside it.
+                mark_guesses([&mut left, &mut right], [a, b].map(|it| *it != Float64));
             }
             _ => {}
         }

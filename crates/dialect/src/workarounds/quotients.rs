@@ -87,6 +87,7 @@ fn rounded_by_digits(mut expr: Expr, inputs: &Inputs, schema: &DFSchema) -> Tran
     // Until types are chosen, a double beside a decimal passes for a decimal.
     let may_be_a_double = |it: &Expr| {
         item_type(it).is_integer()
+            || inputs.has_recursion()
             || it.exists(|part| Ok(item_type(part).is_floating())).unwrap_or(false)
     };
     match &mut expr {

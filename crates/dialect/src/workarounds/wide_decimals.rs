@@ -26,6 +26,9 @@ const PLACES: i8 = 38;
 /// It holds every value of every decimal that a table can have.
 pub const WIDE: DataType = Decimal256(DIGITS, PLACES);
 
+/// For a float that is about to be rounded to few places. Unlike a [`WIDE`] one, it may lose those beyond its last.
+pub(super) const TO_BE_ROUNDED: DataType = Decimal256(DIGITS - 1, PLACES);
+
 /// Those of the column that is made for one. They leave room for an identifier of 20 digits.
 pub const STORED_PLACES: i8 = 18;
 
@@ -60,7 +63,8 @@ pub(super) fn read(
     options: &CastOptions<'static>,
 ) -> Result<ArrayRef> {
     let Decimal256(digits, places) = *to else { unreachable!("it is only chosen for those") };
-    let of_text = |text: &str| match wide_decimal(text.trim(), digits, places, Excess::Round) {
+    let excess = if *to == WIDE { Excess::Refuse } else { Excess::Round };
+    let of_text = |text: &str| match wide_decimal(text.trim(), digits, places, excess) {
         None if !options.safe => exec_err!(
             "Cast error: expected a number of up to {digits} digits, {places} of them places, but found '{text:.60}'"
         ),

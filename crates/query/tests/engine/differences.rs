@@ -253,26 +253,62 @@ async fn a_quotient_is_stored_as_its_digits_would_be() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "a known issue")]
-async fn a_bare_numeric_has_over_38_places() {
-    assert_eq!(
-        answer("SELECT x::numeric > 0 FROM (VALUES (1e-40)) AS t(x)").await,
-        "true",
-        "a known issue"
-    );
+async fn a_column_of_text_is_never_taken_for_intervals() {
+    let (node, texts) =
+        (Node::start(&store()), "(VALUES ('9.5'), ('23.41'), ('-1.5'), ('100')) AS t(w)");
+    for call in [
+        "avg(w)",
+        "mean(DISTINCT w)",
+        "avg(w) OVER ()",
+        "avg('9.5')",
+        "coalesce(w, INTERVAL '1 day')",
+        "w IN (INTERVAL '100 seconds')",
+        "CASE WHEN w > '2' THEN w ELSE INTERVAL '1 day' END",
+    ] {
+        let refusal = node.ask(&format!("SELECT {call} FROM {texts}")).await.expect_err(call);
+        assert!(refusal.to_string().contains("CAST"), "{call}: {refusal}");
+    }
+    let meant = "avg(w::interval) = INTERVAL '32.8525 seconds', coalesce(min(w::interval), '1 day') < '0 seconds'";
+    assert_eq!(answer(&format!("SELECT {meant} FROM {texts}")).await, "true true");
 }
 
 #[tokio::test]
-#[should_panic(expected = "a known issue")]
+async fn a_bare_numeric_of_over_38_places_is_refused_unless_it_is_rounded() {
+    let node = Node::start(&store());
+    for value in ["1e-40", "1.5e-38", "'1e-40'"] {
+        for test in ["x::numeric > 0", "ceil(x::numeric)"] {
+            let refusal = node.ask(&format!("SELECT {test} FROM (VALUES ({value})) AS t(x)")).await;
+            assert!(
+                refusal.unwrap_err().to_string().contains("38 of them places"),
+                "{test} of {value}"
+            );
+        }
+    }
+    let rounded =
+        "SELECT round(x::numeric, 2), trunc(x::numeric) FROM (VALUES (1e-40), (1.005e0)) AS t(x)";
+    assert_eq!(answer(rounded).await, "0.00 0 1.01 1");
+    assert_eq!(answer("SELECT x::numeric > 0 FROM (VALUES (1e-38)) AS t(x)").await, "true");
+}
+
+#[tokio::test]
 async fn a_quotient_beside_a_decimal_in_a_recursion_is_rounded_away_from_zero() {
     let sql = "WITH RECURSIVE t(n, x) AS (SELECT 1, 3 / 2.0 UNION ALL SELECT n + 1, x + 1::NUMERIC FROM t WHERE n < 2)
         SELECT x::INT FROM t WHERE n = 2";
-    assert_eq!(answer(sql).await, "3", "a known issue");
+    assert_eq!(answer(sql).await, "3");
+    let within = "WITH RECURSIVE t(n, x, y) AS (SELECT 1, 1 / 2.0, 0 UNION ALL SELECT n + 1, x + 2.0, (x + 2::NUMERIC)::INT FROM t WHERE n < 3)
+        SELECT y, round(x / 100, 2) FROM t WHERE n > 1";
+    assert_eq!(answer(within).await, "3 0.03 5 0.05");
+    let halved = "WITH RECURSIVE t(n, x) AS (SELECT 1, 5.0 UNION ALL SELECT n + 1, x / 2 FROM t WHERE n < 2) SELECT x::INT FROM t WHERE n = 2";
+    assert_eq!(answer(halved).await, "3");
+    let alone = "SELECT (x + d)::INT, (f + d)::INT FROM (SELECT 3 / 2.0 AS x, 1.5::FLOAT8 AS f, 1::NUMERIC AS d) t";
+    assert_eq!(answer(alone).await, "3 2");
 }
 
 #[tokio::test]
-#[should_panic(expected = "a known issue")]
 async fn a_row_in_a_column_is_null_if_all_its_values_are() {
     let sql = "SELECT r IS NULL FROM (SELECT (a, a) AS r FROM (VALUES (NULL::INT)) u(a)) t";
-    assert_eq!(answer(sql).await, "true", "a known issue");
+    assert_eq!(answer(sql).await, "true");
+    let padded = "WITH t AS (SELECT k, (k, nullif(k, 1)) AS r, named_struct('x', NULL::INT) AS s FROM range(2) u(k))
+        SELECT r IS NULL, r IS NOT NULL, s IS NULL FROM range(3) v(k) LEFT JOIN t USING (k) ORDER BY k";
+    assert_eq!(answer(padded).await, "false true false false false false true false true");
 }

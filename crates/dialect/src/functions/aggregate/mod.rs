@@ -133,9 +133,13 @@ impl Amended {
                 signature = Signature::one_of(kinds, Volatility::Immutable);
             }
             "avg" => {
-                let intervals = vec![DataType::Interval(IntervalUnit::MonthDayNano)];
-                let exact = [intervals, vec![DataType::Int64]].map(TypeSignature::Exact);
-                let kinds = [signature.type_signature].into_iter().chain(exact).collect();
+                // An exact signature would take text for an interval.
+                let intervals = vec![Coercion::new_exact(TypeSignatureClass::Interval)];
+                let kinds = vec![
+                    signature.type_signature,
+                    TypeSignature::Coercible(intervals),
+                    TypeSignature::Exact(vec![DataType::Int64]),
+                ];
                 signature = Signature::one_of(kinds, Volatility::Immutable);
             }
             // The median of decimals can have one more place than they do.
