@@ -47,6 +47,14 @@ class Files(unittest.TestCase):
         self.assertEqual(call(url + urlencode(OPTIONS), EXCEL.encode("cp1252"), headers=kind)[0], 200)
         self.assertEqual(sql("SELECT * FROM posted ORDER BY ts"), ROWS)
 
+    def test_a_note_with_commas_does_not_hide_the_semicolons(self) -> None:
+        note = "wet, cold, windy, dark, late"
+        for number, notes in enumerate([["", "", note], [note, "", ""], ["ok", note, "ok"], [note] * 3, ["", note, note], [note]]):
+            for table, first in [(f"noted_{number}", "Süd"), (f"timed_{number}", "01.07.2026 14:00")]:
+                text = "where;mm;note\n" + "".join(f"{first};{at};{it}\n" for at, it in enumerate(notes))
+                self.loads(f"{table}.csv", text.encode(), "--create")
+                self.assertEqual(sql(f"SELECT mm, coalesce(note, '') FROM {table} ORDER BY 1"), list(enumerate(notes)))
+
     def test_an_index_that_pandas_has_left_out_is_not_stored_as_null(self) -> None:
         frame = pd.DataFrame({"depth": [1.5, 2.5]}, index=pd.RangeIndex(1, 3, name="sensor"))
         frame.to_parquet(FOLDER / "wells.parquet")

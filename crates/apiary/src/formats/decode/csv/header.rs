@@ -102,15 +102,26 @@ impl Header {
     /// The header of `body`, whose columns are not known.
     pub(super) fn guess(body: &[u8], options: &CsvOptions) -> Result<Header, Error> {
         let times = options.times()?;
+        let names = |it: &Header| it.fields(body).filter(|name| !name.trim().is_empty()).count();
+        // A title may have commas in it, and a row decimal commas.
+        let fits = |it: &Header| {
+            let mut rows = it.first_rows(body).peekable();
+            names(it) > 1 && rows.peek().is_some() && rows.all(|row| it.is_as_wide_as(body, row))
+        };
+        let fitting = Vec::from_iter(candidates(body, options)?.filter(fits));
+        // A note in a row may have more commas than the row has semicolons.
+        let is_a_row = |it: &Header| {
+            let is_above = |header: &Header| {
+                header.start < it.start
+                    && header.syntax.delimiter != it.syntax.delimiter
+                    && header.is_as_wide_as(body, it.record(body))
+            };
+            fitting.iter().any(is_above) && it.contrast(body, &times) != Contrast::Names
+        };
         let score = |it: &Header| {
-            let names = it.fields(body).filter(|name| !name.trim().is_empty()).count();
-            let width = it.fields(body).count();
-            // A title may have commas in it, and a row decimal commas.
-            let fits =
-                it.first_rows(body).all(|row| it.syntax.readable_fields(row).count() == width);
             let is_name = |name: Cow<str>| !name.starts_with(|it: char| it.is_ascii_digit());
             let has_names = it.fields(body).all(is_name);
-            Reverse((fits && names > 1, has_names && names > 0, names))
+            Reverse((!is_a_row(it), fits(it), has_names && names(it) > 0, names(it)))
         };
         let best =
             candidates(body, options)?.min_by_key(score).expect("even an empty body has one");
@@ -172,6 +183,10 @@ impl Header {
             true => Contrast::Row,
             false => Contrast::Unknown,
         }
+    }
+
+    fn is_as_wide_as(&self, body: &[u8], row: &[u8]) -> bool {
+        self.syntax.readable_fields(row).count() == self.fields(body).count()
     }
 
     fn first_rows<'a>(&self, body: &'a [u8]) -> impl Iterator<Item = &'a [u8]> + use<'a> {
