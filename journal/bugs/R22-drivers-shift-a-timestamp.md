@@ -1,6 +1,6 @@
 # R22: drivers outside UTC store a `TIMESTAMP` shifted by hours
 
-**Status:** fixed, but for JDBC's simple mode. It was a known issue; an independent reading of the manual showed it again with asyncpg in Madrid, which stored 14:00 as 12:00.
+**Status:** fixed. It was a known issue; an independent reading of the manual showed it again with asyncpg in Madrid, which stored 14:00 as 12:00.
 
 **Cause.** Both kinds of column have one Arrow type, so both were described as `timestamptz`, and drivers converted from their own zone.
 
@@ -19,7 +19,8 @@ A `TIMESTAMP(n)` column did not round, since its `n` was not kept. It is now in 
 Following Postgres there would make `ts > now() - INTERVAL '1 hour'` wrong for every table that is fed in UTC and read from another zone. R still needs `PGTZ` for a `TIMESTAMPTZ`, as it does with a Postgres whose zone is not its own.
 
 **JDBC's simple mode** sends no parameter, but the constant `('2026-07-01 14:00:00+02')`, as an independent test found. The manual of b51c7532 promises that such text is stored as the instant that it names, and a program that relies on that sends the same bytes.
-So nothing tells the two apart, and following Postgres would shift that program's times in silence. Test: `test_a_time_from_jdbcs_simple_mode_keeps_its_digits`.
+But JDBC puts it in brackets of its own, which a person has no reason to write, and always in one spelling. So at the Postgres door such a constant is now taken for a parameter, and loses its offset where it stands for a `timestamp`.
+The brackets of a row of `VALUES`, of `IN` and of a call do not count. Test: `test_a_time_from_jdbcs_simple_mode_keeps_its_digits`, which runs the driver against Postgres too.
 
 **Test.** `drivers.Values` runs psycopg, asyncpg and JDBC in several zones against Apiary and a real Postgres, and compares the described types, the answers and the stored rows. R was not run.
 

@@ -183,7 +183,7 @@ def by_asyncpg(server, zone, times):
     return asyncio.run(talk())
 
 
-def by_jdbc(server, zone, times):
+def by_jdbc(server, zone, times, options=""):
     """It cannot reach the Unix socket of Postgres, and so goes through a relay."""
 
     async def carry(source, sink):
@@ -198,7 +198,7 @@ def by_jdbc(server, zone, times):
     async def talk():
         async with await asyncio.start_server(relay, "127.0.0.1", 0) as listener:
             place = f"127.0.0.1:{listener.sockets[0].getsockname()[1]}/postgres" if server == SERVERS[1] else server.split("@")[1]
-            command = ["java", f"-Duser.timezone={zone}", "-cp", os.environ["JDBC"], "Times.java", f"jdbc:postgresql://{place}"]
+            command = ["java", f"-Duser.timezone={zone}", "-cp", os.environ["JDBC"], "Times.java", f"jdbc:postgresql://{place}{options}"]
             return await asyncio.to_thread(subprocess.check_output, command + [it.isoformat() for it in times], text=True)
 
     return asyncio.run(talk()).splitlines()
@@ -230,13 +230,20 @@ class Values(unittest.TestCase):
                 with self.subTest(program.__name__, zone=zone, seed=SEED):
                     self.assertEqual(*(outcome(*it, program, zone, times) for it in zip(self.both, SERVERS)))
 
-    @unittest.expectedFailure
     def test_a_time_from_jdbcs_simple_mode_keeps_its_digits(self):
         def outcome(db):
             db.execute("CREATE TABLE simple (ts TIMESTAMP); INSERT INTO simple VALUES (('2026-07-01 14:00:00+02'))")
             return db.execute("SELECT ts FROM simple").fetchall()
 
+        def by_simple_mode(db, server):
+            db.execute("CREATE TABLE times (n INT, ts TIMESTAMP, at TIMESTAMPTZ)")
+            self.addCleanup(db.execute, "DROP TABLE times")
+            times = [datetime(2026, 7, 1, 14, 0, 0, 500), datetime(2026, 1, 1, 1)]
+            told = by_jdbc(server, "Asia/Kathmandu", times, "?preferQueryMode=simple")
+            return told, db.execute("SELECT * FROM times ORDER BY n").fetchall()
+
         self.assertEqual(*map(outcome, self.both))
+        self.assertEqual(*map(by_simple_mode, self.both, SERVERS))
 
     def test_the_time_of_lines_is_an_instant(self):
         eventually(lambda: call(f"{URLS[0]}/write?precision=s", b"tagged,a=b v=1 1782907200\nbare v=1 1782907200\nsorted,a=b,c=d v=1 1782907200")[0] == 204)

@@ -54,6 +54,16 @@ class Resending(Case):
                 self.assertEqual(db.execute("SELECT sum(x) FROM t").fetchone(), (5,))
         self.assertEqual((values(), sql("SELECT * FROM k ORDER BY id")), ([1, 4], [(1, 0), (2, 5)]))
 
+    def test_a_resend_neither_sees_nor_brings_back_a_row_that_has_been_removed_since(self):
+        [(before,)] = sql("SELECT max(version) FROM t$history")
+        for removal in ("DELETE FROM t WHERE x = 4", f"RESTORE TABLE t TO VERSION {before}"):
+            for node, rows in [(0, 1), (1, 0)]:
+                with begin(node, removal[:6]) as db:
+                    self.assertEqual(db.execute("INSERT INTO t VALUES (4)").rowcount, 1)
+                    self.assertEqual(db.execute("SELECT count(*) FROM t WHERE x = 4").fetchone(), (rows,))
+                self.assertEqual(values().count(4), rows)
+                sql(removal)
+
     def test_an_attempt_that_is_overtaken_by_the_first_succeeds(self):
         sql("CREATE TABLE a (x INT PRIMARY KEY)")
         sql("CREATE TABLE b (x INT PRIMARY KEY)")

@@ -1,6 +1,6 @@
 //! The messages of the extended protocol.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use apiary_query::{ErrorKind, Inspector, TablesSeen};
@@ -303,30 +303,12 @@ impl Session {
                 }
             })?;
             let statement = statement.clone();
-            let inspection = self.inspection(&statement);
-            let inferred =
-                match self.inspector().parameters(sql, inspection, &TablesSeen::default()).await {
-                    // Some places, such as `AS OF`, take only a constant. Any other mistake shows when the statement is run.
-                    Err(error)
-                        if matches!(error.kind(), ErrorKind::Invalid | ErrorKind::Unsupported) =>
-                    {
-                        return Ok(values);
-                    }
-                    // It may have been applied before its table was dropped.
-                    Err(error)
-                        if error.kind() == ErrorKind::NotFound
-                            && self.login.settings.query_id().is_some() =>
-                    {
-                        return Ok(values);
-                    }
-                    inferred => inferred?,
-                };
+            let Some(wall_clocks) = self.wall_clocks(&statement, sql).await? else {
+                return Ok(values);
+            };
             for &at in times.keys() {
-                let is_one = matches!(
-                    inferred.get(&placeholder(at)).map(base_type),
-                    Some(DataType::Timestamp(_, None))
-                );
-                self.prepared(name)?.are_wall_clocks[at] = Some(is_one);
+                self.prepared(name)?.are_wall_clocks[at] =
+                    Some(wall_clocks.contains(&placeholder(at)));
             }
         }
         for (at, digits) in times {
@@ -335,6 +317,52 @@ impl Session {
             }
         }
         Ok(values)
+    }
+
+    /// The same for the [times](Statement::times) that JDBC's simple mode writes into a statement. `None` if none loses its offset.
+    pub(super) async fn without_offsets_in(
+        &mut self,
+        statement: &Statement,
+    ) -> Result<Option<String>> {
+        let digits = Vec::from_iter(statement.times().map(without_offsets));
+        if !statement.command.is_for_engine() || digits.iter().all(Option::is_none) {
+            return Ok(None);
+        }
+        self.admit().await?;
+        let sql = statement.with_times(|at| digits[at].as_ref().map(|_| placeholder(at)));
+        let wall_clocks = self.wall_clocks(statement, sql).await?.filter(|it| !it.is_empty());
+        Ok(wall_clocks.map(|wall_clocks| {
+            statement.with_times(|at| {
+                let digits = digits[at].as_ref().filter(|_| wall_clocks.contains(&placeholder(at)));
+                digits.map(|it| format!("'{it}'"))
+            })
+        }))
+    }
+
+    /// The parameters of `sql`, a text of `statement`, that stand for a `timestamp`. `None` if that cannot be told.
+    async fn wall_clocks(
+        &mut self,
+        statement: &Statement,
+        sql: String,
+    ) -> Result<Option<BTreeSet<String>>> {
+        let inspection = self.inspection(statement);
+        match self.inspector().parameters(sql, inspection, &TablesSeen::default()).await {
+            // Some places, such as `AS OF`, take only a constant. Any other mistake shows when the statement is run.
+            Err(error) if matches!(error.kind(), ErrorKind::Invalid | ErrorKind::Unsupported) => {
+                Ok(None)
+            }
+            // It may have been applied before its table was dropped.
+            Err(error)
+                if error.kind() == ErrorKind::NotFound
+                    && self.login.settings.query_id().is_some() =>
+            {
+                Ok(None)
+            }
+            inferred => {
+                let is_one = |it: &DataType| matches!(base_type(it), DataType::Timestamp(_, None));
+                Ok(Some(inferred?.into_iter().filter(|it| is_one(&it.1)).map(|it| it.0).collect()))
+            }
+        }
     }
 
     fn source_of(&mut self, portal: &Portal) -> Option<&mut Prepared> {

@@ -341,6 +341,9 @@ impl Session {
         for (number, statement) in (1..).zip(statements) {
             self.is_last = number == count;
             let mut portal = self.portal(&statement, statement.sql(unbound)?)?;
+            if let Some(sql) = Box::pin(self.without_offsets_in(&statement)).await? {
+                portal.respell(sql)?;
+            }
             if let Some(columns) = self.open(&mut portal).await? {
                 self.outbox.push(columns.description());
             }

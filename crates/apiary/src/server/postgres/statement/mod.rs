@@ -3,6 +3,7 @@
 //! Only tokens are looked at. A statement for the engine is passed on as it was written, but for
 //! its parameters and for two spellings that mean something else to DataFusion.
 
+mod bracketed;
 mod command;
 mod copy;
 mod lists;
@@ -10,6 +11,7 @@ mod names;
 pub(super) mod telegraf;
 
 use std::collections::hash_map::{Entry, HashMap};
+use std::ops::Range;
 use std::sync::Arc;
 
 use apiary_query::{Inspector, tokenize, verb_of_write};
@@ -36,6 +38,8 @@ pub(super) struct Statement {
     /// What there is of it for the engine, without its parameters.
     text: String,
     pub(super) holes: Vec<Hole>,
+    /// Where its text has [times that stand for parameters](bracketed), with their quotes.
+    times: Vec<Range<usize>>,
     pub(super) names: Arc<Names>,
     /// If it is a plain `INSERT` of one row with parameters, where that row begins in its text.
     pub(super) row_offset: Option<usize>,
@@ -64,13 +68,14 @@ struct Word {
 
 impl Statement {
     pub(super) fn empty() -> Statement {
-        let (text, holes, names, row_offset) = Default::default();
+        let (text, holes, times, names, row_offset) = Default::default();
         Statement {
             command: Command::Empty,
             is_inspection: false,
             returns_rows: false,
             text,
             holes,
+            times,
             names,
             row_offset,
             command_bytes: 0,
@@ -128,10 +133,14 @@ impl Statement {
         let Some((first, last)) = words.first().zip(words.last()) else { return Ok(statement) };
 
         let (mut copied, mut lists) = (first.start, Lists::default());
-        let row = only_row(tokens);
+        let (row, times) = (only_row(tokens), bracketed::times(tokens));
         for (index, word) in words.iter().enumerate() {
             if row == Some(index) {
                 statement.row_offset = Some(statement.text.len() + word.start - copied);
+            }
+            if times.binary_search(&index).is_ok() {
+                let start = statement.text.len() + word.start - copied;
+                statement.times.push(start..start + word.end - word.start);
             }
             let (before, from_here) = tokens.split_at(index);
             lists.pass(before, &word.token);
@@ -167,6 +176,24 @@ impl Statement {
             + self.command_bytes
             + self.text.len()
             + size_of_val(&self.holes[..])
+            + size_of_val(&self.times[..])
+    }
+
+    /// The times in its text that stand for parameters.
+    pub(super) fn times(&self) -> impl Iterator<Item = &str> {
+        self.times.iter().map(|it| self.text[it.clone()].trim_matches('\''))
+    }
+
+    /// Its text, with what `spell` gives in place of each of those [times](Statement::times) for which it gives anything.
+    pub(super) fn with_times(&self, spell: impl Fn(usize) -> Option<String>) -> String {
+        let (mut sql, mut copied) = (String::new(), 0);
+        for (number, place) in self.times.iter().enumerate() {
+            if let Some(spelling) = spell(number) {
+                sql.extend([&self.text[copied..place.start], &spelling]);
+                copied = place.end;
+            }
+        }
+        sql + &self.text[copied..]
     }
 
     /// Its text for the engine, with what `fill` gives for each parameter.
@@ -353,6 +380,23 @@ mod tests {
                 r#"select  <0> AS "?column1?" ,f(1, <0> ,2), <0>  b from t where x=any( <1[]> ) order by 1, <0> "#
             ]
         );
+    }
+
+    #[test]
+    fn a_time_stands_for_a_parameter_only_in_brackets_of_its_own() {
+        for sql in [
+            "insert into t values (T), (T), ((?)) on conflict (a) do update set a = (?), b = (?)",
+            "select (?), f(T), f((?), T), T from t where a in (T) and b between (?) and (?)::timestamp",
+            "select 1::float, ('2026-07-01T14:00:00+02'), a > (?) from (values (1, (?)), (T)) u",
+        ] {
+            let time = "'2026-07-01 14:00:00.5+05:45'";
+            let written = sql.replace("(T", &format!("({time}")).replace(" T", &format!(" {time}"));
+            let statement = Statement::split(&written.replace('?', time)).unwrap().remove(0);
+            assert_eq!(
+                statement.with_times(|_| Some("?".into())),
+                filled(&written.replace('?', "'?'"))[0].replace("'?'", "?")
+            );
+        }
     }
 
     #[test]
