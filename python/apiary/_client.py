@@ -9,6 +9,7 @@ import re
 import ssl
 import time
 import uuid
+import warnings
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from functools import partial
@@ -218,6 +219,8 @@ def _answer(reply: Reply) -> Answer:
         raise EOFError(f"the answer broke off: {error}") from error
     if not reply.body.endswith(END_OF_STREAM, end_of_rows):
         raise EOFError("the answer broke off")
+    if notice := reply.headers.get("Apiary-Notice"):
+        warnings.warn(notice, stacklevel=2)
     pairs = (pair.split("=") for pair in reply.headers.get("Apiary-Versions", "").split(",") if pair)
     return Answer(pa.Table.from_batches(batches, reader.schema), {table: int(version) for table, version in pairs})
 

@@ -2,6 +2,7 @@
 
 use std::borrow::Cow;
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use apiary_dialect::time_zone::TimeZone;
 use apiary_exec::runtime::{Account, Rows};
@@ -78,4 +79,19 @@ pub struct Answer {
     pub schema: SchemaRef,
     /// The rows.
     pub stream: Rows,
+}
+
+/// Where the metadata of an answer's schema has its [notice](Answer::notice).
+const NOTICE: &str = "apiary.notice";
+
+impl Answer {
+    /// What its client must be told beside it, in one line of ASCII.
+    pub fn notice(&self) -> Option<&str> {
+        self.schema.metadata().get(NOTICE).map(String::as_str)
+    }
+
+    pub(crate) fn with_notice(mut self, notice: String) -> Answer {
+        Arc::make_mut(&mut self.schema).metadata.insert(NOTICE.to_owned(), notice);
+        self
+    }
 }

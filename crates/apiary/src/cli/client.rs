@@ -129,6 +129,8 @@ pub(super) struct Answer {
     pub(super) rows: u64,
     /// The versions that were read, as in `t=12,u=3`.
     pub(super) versions: String,
+    /// What the node has said beside it.
+    pub(super) notice: Option<String>,
 }
 
 impl Answer {
@@ -282,6 +284,7 @@ impl Client {
                 send(request.json(&json!({ "sql": sql, "query_id": query_id }))).await?;
             let is_compressed = response.headers().contains_key(CONTENT_ENCODING);
             let versions = header(&response, "Apiary-Versions").unwrap_or_default().to_owned();
+            let notice = header(&response, "Apiary-Notice").map(str::to_owned);
             let mut stream = SpooledTempFile::new(ANSWER_MEMORY_BYTES);
             while let Some(chunk) = response.chunk().await? {
                 stream
@@ -289,7 +292,7 @@ impl Client {
                     .context("cannot keep the answer")
                     .map_err(Failure::Final)?;
             }
-            let mut answer = Answer { stream, is_compressed, rows: 0, versions };
+            let mut answer = Answer { stream, is_compressed, rows: 0, versions, notice };
             answer.rows = (answer.count_rows().context("the answer broke off"))
                 .map_err(|error| Failure::Passing { error, retry_after: RETRY_PAUSE })?;
             Ok(answer)

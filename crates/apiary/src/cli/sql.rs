@@ -119,6 +119,7 @@ impl Session {
             let written = self.write(&mut answer, interrupt);
             count(written.context("the answer was not written whole")?, "row")
         };
+        answer.notice.iter().for_each(|notice| eprintln!("notice: {notice}"));
         if io::stderr().is_terminal() {
             let versions = Some(&answer.versions).filter(|versions| !versions.is_empty());
             let versions = versions.map(|at| format!(", at {at}")).unwrap_or_default();

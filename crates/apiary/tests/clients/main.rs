@@ -141,6 +141,12 @@ async fn tools_for_postgres_do_their_everyday_jobs() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn what_cannot_reach_an_expired_row_says_so() {
+    let programs = [("PYTHONPATH", xtask::workspace_root().join("python"))];
+    run_with(&start(1, Profile::DIRECT, &[]).await, "expired", &programs).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn files_are_loaded_as_people_save_them() {
     run(&start(1, Profile::DIRECT, &[]).await, "files").await;
 }

@@ -80,6 +80,7 @@ impl Engine {
                 | Write::CreateAs(CreateAs { what: Created::Table { .. }, .. })
         );
         let (returns_rows, copies_rows) = (returns_rows(&write), copies_present_rows(&write));
+        let changes_rows = matches!(write, Write::Delete { .. } | Write::Update { .. });
         let run = Box::pin(self.run_write(request, rewrites, write, permit));
         let Report { count, versions, returned } = match &request.transaction {
             Some(transaction) => {
@@ -102,7 +103,17 @@ impl Engine {
         }
         let count: ArrayRef = Arc::new(UInt64Array::from(vec![count]));
         let rows = returned.map_or_else(|| RecordBatch::try_from_iter([("count", count)]), Ok)?;
-        Ok(Answer { versions, schema: rows.schema(), stream: stream::iter([Ok(rows)]).boxed() })
+        let answer =
+            Answer { versions, schema: rows.schema(), stream: stream::iter([Ok(rows)]).boxed() };
+        let views =
+            if changes_rows { self.tables.views_with_figures(&table).await } else { Vec::new() };
+        if views.is_empty() {
+            return Ok(answer);
+        }
+        let views = Vec::from_iter(views.iter().map(TableName::as_str)).join(", ");
+        Ok(answer.with_notice(format!(
+            "this did not reach the rows that have expired from {table}, which still count in the materialized view {views}"
+        )))
     }
 
     async fn run_write(

@@ -318,6 +318,20 @@ impl Tables {
         Ok(views)
     }
 
+    /// The materialized views that count expired rows of the table `name`, as this node last saw it. If they cannot be
+    /// read, it is all that may.
+    pub async fn views_with_figures(&self, name: &TableName) -> Vec<TableName> {
+        let Some(table) = self.known_definition(name).filter(|it| it.last_expiry() > 0) else {
+            return Vec::new();
+        };
+        match self.materialized_views(name, &table).await {
+            Ok(views) => {
+                views.iter().filter(|it| it.rows() > 0).map(|it| it.name().clone()).collect()
+            }
+            Err(_) => table.expiries().iter().flat_map(|it| it.views.keys().cloned()).collect(),
+        }
+    }
+
     /// Refuses to redefine a table, or with `None` to drop it, if a materialized view could then not be read.
     /// This only guards against mistakes: the view checks its table each time that it is read.
     pub(crate) async fn check_materialized_views(

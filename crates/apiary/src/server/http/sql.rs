@@ -94,6 +94,7 @@ pub(super) async fn run(
     let answer = node.engine.execute_joinably(request).await?;
     let timing = account.profile().to_string();
     let versions = versions_header(&answer.versions);
+    let notice = answer.notice().map(|it| [("apiary-notice", it.to_owned())]);
     let mut parts =
         Box::pin(encode(answer, format, encoding, node.compute.clone(), node.engine.clone()));
     // Up to here a failure can still have a status. Later, it breaks the connection.
@@ -120,7 +121,7 @@ pub(super) async fn run(
         ("server-timing", &timing),
     ];
     let compressed = encoding.map(|encoding| [(CONTENT_ENCODING, encoding.name())]);
-    Ok((headers, compressed, body).into_response())
+    Ok((headers, compressed, notice, body).into_response())
 }
 
 /// All the values of a header that may be given more than once.

@@ -9,7 +9,7 @@ use arrow::datatypes::{SchemaRef, UInt64Type};
 use futures::TryStreamExt;
 
 use super::Session;
-use crate::server::postgres::error::{Error, Result, State};
+use crate::server::postgres::error::{Error, Result, State, notice};
 use crate::server::postgres::settings::{QUERY_ID, Term};
 use crate::server::postgres::transaction::Writes;
 
@@ -55,6 +55,9 @@ impl Session {
         self.has_committed.store(self.is_alone(), Relaxed);
         self.is_committing = false;
         self.transaction.account()?;
+        if let Some(text) = answer.notice() {
+            self.outbox.push(notice(text));
+        }
         Ok(answer)
     }
 
