@@ -295,7 +295,7 @@ Whatever is not wholly fixed is in the [known issues](../../docs/known-issues.md
 | [R20: a change of type, a bare NUMERIC and --create lose digits](R20-chosen-types-lose-digits.md) | fixed up to 38 places |
 | [R21: apiary load doubles a file, or stores half a line](R21-a-load-doubles-a-file.md) | fixed, but for two limits |
 | [Leads on files, and smaller faults at their doors](new-leads-on-files.md) | fixed, or no bug |
-| [R22: drivers outside UTC store a `TIMESTAMP` shifted by hours](R22-drivers-shift-a-timestamp.md) | fixed, but for JDBC's simple mode |
+| [R22: drivers outside UTC store a `TIMESTAMP` shifted by hours](R22-drivers-shift-a-timestamp.md) | fixed |
 | [R23: empty text comes back from CSV as NULL, and a cut CSV answer can look whole](R23-csv-empty-text-and-cut-answers.md) | **partly fixed: a reader that takes a last line without its ending still cannot tell a cut by the node's death** |
 | [R23: drivers read infinity as NaN or throw, and SQLAlchemy cannot list schemas](R23-forms-that-drivers-read.md) | fixed |
 | [R24: a materialized view differs from its own query](R24-a-materialized-view-differs-from-its-query.md) | fixed |
@@ -344,7 +344,7 @@ Whatever is not wholly fixed is in the [known issues](../../docs/known-issues.md
 | [`--adopt-files` keeps both the old and the new row of a lost UPDATE](new-adopting-a-lost-update.md) | fixed, for files that this release writes |
 | [New: after a restore, one id names two notices](new-alert-id-names-two-notices.md) | fixed |
 | [New: an alert skips periods while its webhook is down](new-alert-skips-periods.md) | fixed |
-| [A backup has half of a COMMIT of several tables](new-a-backup-has-half-of-a-commit.md) | **fixed, but for commits since the copy that stands in for a damaged table** |
+| [A backup has half of a COMMIT of several tables](new-a-backup-has-half-of-a-commit.md) | fixed |
 | [A repair doubles or loses rows after several losses](new-a-repair-after-several-losses.md) | fixed, but for updates that are reported as lost though all is back |
 | [A version that returns while its table is dropped is deleted](new-a-version-that-returns-to-a-dropped-table-is-deleted.md) | fixed |
 | [An older copy of the expired keys lets a view count twice](new-older-expired-keys-let-a-view-count-twice.md) | fixed |
@@ -363,7 +363,7 @@ Whatever is not wholly fixed is in the [known issues](../../docs/known-issues.md
 | [Steady updates keep untouched rows from expiring](new-steady-updates-hold-up-expiry.md) | fixed |
 | [Telegraf's output for InfluxDB 1 dropped a batch of over 128 measurements](new-telegraf-drops-a-batch-of-many-measurements.md) | fixed up to 1,024 measurements |
 | [Telegraf's Postgres output drops its readings while the store is away](new-telegraf-drops-readings-in-an-outage.md) | fixed |
-| [A rounded quotient of decimals is a cent short](new-money-is-a-cent-short.md) | fixed, but for one form of recursion |
+| [A rounded quotient of decimals is a cent short](new-money-is-a-cent-short.md) | fixed |
 | [Leads on SQL answers and drivers](new-leads-on-sql-answers.md) | fixed, but for the names of some keys |
 | [The Python package loses a stream's rows, and stores a number as a time in 1970](new-pythons-frames.md) | fixed |
 | [An overlap is missed, or taken to be longer than it is](new-an-overlap-is-probed-and-guessed.md) | fixed |
@@ -390,6 +390,14 @@ Whatever is not wholly fixed is in the [known issues](../../docs/known-issues.md
 | [A view forgets a rename when its table is replaced](new-a-view-forgets-a-rename.md) | fixed |
 | [`0b100` is a zero](new-a-binary-literal-is-zero.md) | fixed |
 | [`to_regclass` finds no table, and other wrong answers of the catalog](new-to-regclass-finds-no-table.md) | fixed, but a bare `regclass` is a number |
-| [A column called `float`, a row that `IS NULL`, a zone in minutes, and quoted settings](new-four-words-are-misread.md) | fixed, but for a row that is a column |
+| [A column called `float`, a row that `IS NULL`, a zone in minutes, and quoted settings](new-four-words-are-misread.md) | fixed |
 | [A change of type beside a rename goes to the wrong column](new-a-type-goes-to-the-wrong-column.md) | fixed |
-| [An `UPDATE` that returns removes a row that was written again](new-a-returned-update-removes-a-reloaded-row.md) | open |
+| [An `UPDATE` that returns removes a row that was written again](new-a-returned-update-removes-a-reloaded-row.md) | fixed |
+| [A resent line that corrects an expired point is dropped unreported](new-a-resent-line-is-dropped-unreported.md) | fixed |
+| [`apiary load` deletes an earlier file's only row, and doubles a recalibrated file](../a-loader-without-guesses.md) | fixed |
+| [The console doubles an `INSERT`, and uploads into the wrong table](new-the-console-doubles-and-misplaces.md) | fixed |
+| [The MQTT recipes lose readings in an outage, and make text of numbers](new-the-mqtt-recipes-lose-readings.md) | fixed |
+| [`avg` of text is an interval, and three other wrong answers](new-text-is-taken-for-intervals.md) | fixed |
+| [A note with commas hides a file's semicolons](new-a-note-with-commas-hides-the-semicolons.md) | fixed |
+| [A `DELETE` says nothing of the figures that it cannot reach](new-a-delete-is-silent-about-figures.md) | **partly fixed** |
+| [A resent transaction did not count its own row](new-a-resend-does-not-count-its-own-row.md) | no fault |
