@@ -892,3 +892,20 @@ async fn a_write_whose_rows_come_slowly_holds_up_no_other() {
         () = other => assert_eq!(board.client.table("small").await.unwrap().rows, 500_000),
     }
 }
+
+/// Each page of the program that has run counts towards `--memory`, and the smallest node has 256 MiB.
+#[tokio::test]
+async fn the_program_stays_small() {
+    const MOST_MIB: u64 = 190;
+    let program = std::fs::canonicalize(env!("CARGO_BIN_EXE_apiary")).expect("it is built");
+    let rig = Rig::start(RigConfig::new(&program).nodes(1)).await.expect("a rig");
+    let maps = format!("/proc/{}/maps", rig.node(0).pid().expect("it runs"));
+    let maps = std::fs::read_to_string(maps).expect("its map");
+    let bytes = |line: &str| {
+        let (start, end) = line.split_whitespace().next()?.split_once('-')?;
+        Some(u64::from_str_radix(end, 16).ok()? - u64::from_str_radix(start, 16).ok()?)
+    };
+    let its_own = maps.lines().filter(|line| line.ends_with(&*program.to_string_lossy()));
+    let mib = its_own.filter_map(bytes).sum::<u64>() >> 20;
+    assert!((1..=MOST_MIB).contains(&mib), "the program maps {mib} MiB");
+}
