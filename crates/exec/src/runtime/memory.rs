@@ -100,6 +100,7 @@ const MIN_SPILL_BYTES: usize = 4 << 20;
 const LEAST_SPILLING_BYTES: usize = 32 << 20;
 
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(5);
+const COUNT_CORES_EVERY: Duration = Duration::from_secs(1);
 const STOP_PAUSE: Duration = Duration::from_millis(250);
 const MAX_WIND_DOWN: Duration = Duration::from_secs(2);
 
@@ -426,7 +427,12 @@ impl Memory {
         let mut trimming: Option<Task<()>> = None;
         // The least size since the last trim began. It must grow for another to be of use.
         let mut trimmed = 0;
+        let mut cores_counted = self.env.now();
         loop {
+            if self.env.since(cores_counted) > COUNT_CORES_EVERY {
+                threads.count_cores();
+                cores_counted = self.env.now();
+            }
             self.env.sleep(SAMPLE_INTERVAL).await;
             self.sample();
             threads.inspect_threads();

@@ -15,6 +15,7 @@ pub mod batches;
 pub mod cancel;
 mod compute;
 mod config;
+mod cores;
 mod fast_path;
 mod memory;
 pub mod meter;

@@ -6,10 +6,10 @@
 //!
 //! Tokio would serve tasks in turn, so DataFusion's tasks are [taken from it](Adopt) as they are spawned,
 //! and run here for a [`SLICE`] at a time. Some operators cannot stop within a slice, such as a sort.
-//! So a query that has had [`FOREGROUND_TIME`] moves to a second set of threads, which the kernel
-//! interrupts for the first. It also keeps a part of each core for them, so no flood of small queries
-//! can starve a large one. There, a client's queries [take turns](Scheduler::whose_turn) with those that
-//! other clients have sent since.
+//! So a query that has had [`FOREGROUND_TIME`] moves to a second set of threads, which leave their
+//! [cores](super::cores) to the first, and which the kernel interrupts for it. They keep a part of each core, so no
+//! flood of small queries can starve a large one. The tasks of a job go there almost at once. There, a client's
+//! queries [take turns](Scheduler::whose_turn) with those that other clients have sent since.
 //!
 //! Planning does not stop at all, and can take minutes. If every thread is held like that, another stands in.
 //! The [fast path](super::fast_path) has a third set of threads, which start when it is first used.
@@ -34,6 +34,7 @@ use tokio::task::coop;
 
 use super::account::{Account, now, thread_cpu};
 use super::admission::{FAST_PATH_PLACES, User};
+use super::cores::{self, Cores};
 use super::memory::Share;
 use super::threads::Thread;
 
@@ -44,7 +45,9 @@ const SLICE: Duration = Duration::from_millis(4);
 const IDLE: Duration = Duration::from_millis(20);
 
 /// A query leaves the foreground once it has had every thread for this long.
-const FOREGROUND_TIME: Duration = Duration::from_millis(250);
+const FOREGROUND_TIME: Duration = Duration::from_millis(500);
+/// A job has had much more elsewhere, so its tasks leave once they have had one thread for this long.
+const FOREGROUND_TIME_OF_SCANS: Duration = Duration::from_millis(50);
 
 /// The background gets about a quarter of a core that the foreground also wants.
 const BACKGROUND_NICENESS: i32 = 5;
@@ -62,10 +65,10 @@ const STUCK: Duration = Duration::from_millis(100);
 /// A stand-in then takes tasks for this long.
 const STAND_IN_TIME: Duration = Duration::from_secs(1);
 
-/// Threads that all compute without a break get a stand-in after this long, and later in the background,
-/// where long steps are usual.
+/// Threads that all compute without a break get a stand-in after this long, and later if only long queries
+/// wait, since long steps are usual among those.
 const HOGGED: Duration = Duration::from_millis(500);
-const HOGGED_IN_BACKGROUND: Duration = Duration::from_secs(5);
+const HOGGED_FOR_LONG_QUERIES: Duration = Duration::from_secs(5);
 /// Such a stand-in stays for longer, since the others are seldom back soon.
 const HOGGED_STAND_IN_TIME: Duration = Duration::from_secs(5);
 /// A statement that has had less than this has at most been parsed.
@@ -73,9 +76,10 @@ const NEW: Duration = Duration::from_millis(20);
 /// No set grows by more than this for that reason.
 const MOST_STAND_INS: u32 = 32;
 
-/// The process should end once a thread has been [written off](super::threads) for this long, if that costs
-/// little. Otherwise it should after the longer time, or when there are so many such threads.
-const STUCK_BRIEFLY: Duration = Duration::from_secs(2);
+/// The process should end once the threads that are [written off](super::threads) have used this much of a
+/// processor, if that costs little. It is about what a new process takes to open the tables and fill its cache.
+const MOST_CPU_IN_VAIN: Duration = Duration::from_secs(4);
+/// Otherwise it should when one has been written off for this long, or there are so many.
 const STUCK_AT_MOST: Duration = Duration::from_secs(300);
 const MOST_STUCK_THREADS: usize = 32;
 
@@ -91,6 +95,8 @@ pub(super) struct Scheduler {
     cpu_nanos: AtomicU64,
     /// One for each [`Set`].
     pools: [Pool; 3],
+    /// Locked after a pool, if both are.
+    cores: Mutex<Cores>,
     fast_path_started: Once,
     all: Mutex<Vec<Member>>,
 }
@@ -232,6 +238,7 @@ impl Scheduler {
             on_idle,
             cpu_nanos,
             pools,
+            cores: Mutex::new(Cores::new(cores::available())),
             fast_path_started,
             all,
         });
@@ -260,8 +267,11 @@ impl Scheduler {
     /// Adds a thread where tasks wait because all the others are in steps that do not end.
     pub(super) fn relieve_if_hogged(self: &Arc<Self>) {
         for set in SETS {
-            let patience = if set == Set::Background { HOGGED_IN_BACKGROUND } else { HOGGED };
             let mut ready = self.pool(set).ready.lock();
+            let mut waiting = ready.brief.iter().chain(ready.by_query.iter().flat_map(|it| it.front()));
+            let are_long = set == Set::Background
+                && waiting.all(|task| self.is_long(&task.metadata().query.account));
+            let patience = if are_long { HOGGED_FOR_LONG_QUERIES } else { HOGGED };
             let is_hogged = ready.has_tasks() && ready.is_held_for(patience);
             if is_hogged && ready.threads < self.threads + MOST_STAND_INS {
                 ready.last_taken = Some(now());
@@ -290,10 +300,16 @@ impl Scheduler {
 
     /// Whether the process should end for the sake of threads that are written off.
     pub(super) fn threads_are_stuck(&self, is_eager: bool) -> bool {
-        let times =
-            Vec::from_iter(self.all.lock().iter().filter_map(|(it, ..)| it.written_off_for()));
-        let patience = if is_eager { STUCK_BRIEFLY } else { STUCK_AT_MOST };
-        times.len() >= MOST_STUCK_THREADS || times.iter().any(|&time| time > patience)
+        let stuck = Vec::from_iter(self.all.lock().iter().filter_map(|(it, ..)| it.waste()));
+        stuck.len() >= MOST_STUCK_THREADS
+            || stuck.iter().any(|it| it.time > STUCK_AT_MOST)
+            || is_eager && stuck.iter().map(|it| it.cpu).sum::<Duration>() > MOST_CPU_IN_VAIN
+    }
+
+    /// The cores can change under a running process.
+    pub(super) fn count_cores(&self) {
+        let count = cores::available();
+        self.cores.lock().count = count;
     }
 
     fn add_thread(self: &Arc<Self>, set: Set, until: Option<Instant>) -> io::Result<()> {
@@ -332,13 +348,20 @@ impl Scheduler {
 
     /// For how long queries other than that of `account` have had all the threads.
     pub(super) fn time_for_others(&self, account: &Account) -> Duration {
+        let at_once = self.cores.lock().count.min(self.threads as usize);
         Duration::from_nanos(self.cpu_nanos.load(Relaxed)).saturating_sub(account.thread_time())
-            / self.threads
+            / at_once as u32
+    }
+
+    fn is_long(&self, account: &Account) -> bool {
+        account.thread_time() > FOREGROUND_TIME * self.threads
     }
 
     fn enqueue(&self, task: Runnable) {
         let Owner { query, cpu_nanos } = task.metadata();
-        let is_long = query.account.thread_time() > FOREGROUND_TIME * self.threads;
+        let account = &query.account;
+        let is_long = self.is_long(account)
+            || account.traffic().is_of_a_scan() && account.thread_time() > FOREGROUND_TIME_OF_SCANS;
         let pool = self.pool(match query.fast_path {
             Some(_) => Set::FastPath,
             None if is_long => Set::Background,
@@ -393,23 +416,40 @@ impl Scheduler {
         Some(next)
     }
 
-    /// Waits for a task, unless the scheduler is closed or the thread's time is up.
-    fn next(&self, set: Set, until: Option<Instant>) -> Option<Runnable> {
+    fn take(&self, set: Set, ready: &mut Ready) -> Option<Runnable> {
+        ready.take_of_new_statement().or_else(|| ready.brief.pop_front()).or_else(|| {
+            let first = self.whose_turn(set, ready)?;
+            let task = ready.by_query[first].pop_front();
+            ready.by_query.retain(|queue| !queue.is_empty());
+            task
+        })
+    }
+
+    /// Waits for a task and a core, unless the scheduler is closed or the thread's time is up. Also says when
+    /// the step began.
+    fn next(&self, set: Set, until: Option<Instant>) -> Option<(Runnable, Instant)> {
         let pool = self.pool(set);
         let (mut ready, mut has_rested) = (pool.ready.lock(), false);
         while !ready.is_closed && until.is_none_or(|it| now() < it) {
-            ready.last_taken = Some(now());
-            if let Some(task) = ready.take_of_new_statement().or_else(|| ready.brief.pop_front()) {
-                return Some(task);
+            let (mut cores, started, is_background) =
+                (self.cores.lock(), now(), set == Set::Background);
+            ready.last_taken = Some(started);
+            // Stand-ins and the fast path are there for when the threads that have the cores are held.
+            let may_wait = until.is_none() && set != Set::FastPath;
+            let lacks_core =
+                may_wait && ready.has_tasks() && !cores.has_room(is_background, started);
+            if !lacks_core && let Some(task) = self.take(set, &mut ready) {
+                cores.begin(Arc::clone(&task.metadata().query), is_background, started);
+                return Some((task, started));
             }
-            if let Some(first) = self.whose_turn(set, &mut ready) {
-                let task = ready.by_query[first].pop_front();
-                ready.by_query.retain(|queue| !queue.is_empty());
-                return task;
+            if !is_background && !lacks_core && cores.holds_back_the_background() {
+                self.pool(Set::Background).has_work.notify_all();
             }
+            drop(cores);
             ready.idle_threads += 1;
             match until {
                 Some(until) => _ = pool.has_work.wait_until(&mut ready, until),
+                None if lacks_core => _ = pool.has_work.wait_for(&mut ready, IDLE),
                 None if has_rested => pool.has_work.wait(&mut ready),
                 None => has_rested = pool.has_work.wait_for(&mut ready, IDLE).timed_out(),
             }
@@ -432,22 +472,23 @@ impl Scheduler {
         let thread = Arc::new(Thread::current());
         self.all.lock().push((Arc::clone(&thread), set, until));
         self.pool(set).ready.lock().threads += 1;
-        while let Some(task) = self.next(set, until) {
-            let (query, started) = (Arc::clone(&task.metadata().query), now());
+        while let Some((task, started)) = self.next(set, until) {
+            let query = Arc::clone(&task.metadata().query);
             let cpu_nanos = Arc::clone(&task.metadata().cpu_nanos);
             let (account, scheduler) = (query.account.clone(), Arc::clone(&self));
             let cpu_before = thread_cpu();
             account.task_starts();
             thread.begin_step(Arc::clone(&query), started);
-            CURRENT.set(Some(Slice { scheduler, query, ends: started + SLICE }));
+            CURRENT.set(Some(Slice { scheduler, query: Arc::clone(&query), ends: started + SLICE }));
             // This gives the task a fresh budget, as one of the runtime's own would have.
             self.runtime.block_on(async { task.run() });
             drop(CURRENT.take());
             let is_written_off = thread.end_step();
-            let took = now() - started;
+            let (took, cpu) = (now() - started, thread_cpu().saturating_sub(cpu_before));
+            self.cores.lock().end(&query, started, cpu);
             cpu_nanos.fetch_add(took.as_nanos() as u64, Relaxed);
             self.cpu_nanos.fetch_add(took.as_nanos() as u64, Relaxed);
-            account.task_stops(took, thread_cpu().saturating_sub(cpu_before));
+            account.task_stops(took, cpu);
             if is_written_off {
                 break;
             }

@@ -2,7 +2,8 @@
 //!
 //! Unwanted work stops at its own [checks](super::cancel), but DataFusion's planner has none, and can take
 //! hours. A thread that goes on for nobody is *written off*: its priority is lowered and another takes its place.
-//! Only the end of the process stops it, so the worker retires when that costs little.
+//! Most such steps end by themselves, though on a busy board that takes many seconds. So they are judged by the
+//! processor time that they use. Only the end of the process stops one that does not end.
 
 use std::fs::File;
 use std::os::unix::fs::FileExt;
@@ -38,6 +39,15 @@ struct Step {
     /// That time when the query was first seen to be unwanted.
     in_vain_since: Option<Duration>,
     written_off_at: Option<Instant>,
+}
+
+/// What a thread that is written off has cost.
+#[derive(Debug)]
+pub(super) struct Waste {
+    /// Since it was written off.
+    pub(super) time: Duration,
+    /// Since its query was unwanted.
+    pub(super) cpu: Duration,
 }
 
 impl Step {
@@ -86,7 +96,7 @@ impl Thread {
         if !is_unwanted && step.query.fast_path.is_none() {
             return false;
         }
-        let cpu = self.cpu().unwrap_or_else(|| now() - step.started);
+        let cpu = self.cpu_in(step);
         step.charge(cpu);
         if !is_unwanted || cpu < *step.in_vain_since.get_or_insert(cpu) + CPU_IN_VAIN {
             return false;
@@ -98,9 +108,17 @@ impl Thread {
         true
     }
 
-    /// For how long it has gone on since it was written off.
-    pub(super) fn written_off_for(&self) -> Option<Duration> {
-        Some(now() - self.step.lock().as_ref()?.written_off_at?)
+    /// `None` unless it has been written off.
+    pub(super) fn waste(&self) -> Option<Waste> {
+        let step = self.step.lock();
+        let step = step.as_ref()?;
+        let time = now() - step.written_off_at?;
+        Some(Waste { time, cpu: self.cpu_in(step).saturating_sub(step.in_vain_since?) })
+    }
+
+    /// A clock of its processor time. Where the system has none, it is taken to have had a core throughout `step`.
+    fn cpu_in(&self, step: &Step) -> Duration {
+        self.cpu().unwrap_or_else(|| now() - step.started)
     }
 
     /// User and system time are the 12th and 13th fields after the thread's name.

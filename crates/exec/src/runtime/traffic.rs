@@ -50,6 +50,11 @@ impl Traffic {
         self.fetched_bytes.fetch_max(WHOLE_LINK_BYTES, Relaxed);
     }
 
+    /// Whether all its fetches are bulk, as those of a job's tasks are from the start.
+    pub(super) fn is_of_a_scan(&self) -> bool {
+        self.fetched_bytes.load(Relaxed) >= WHOLE_LINK_BYTES
+    }
+
     /// Notes that the query of this thread has read `bytes` of data files from a cache.
     pub fn note_read(bytes: u64) {
         with_current_query(|query| query.account.note(|profile| profile.read_bytes += bytes));

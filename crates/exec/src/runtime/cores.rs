@@ -1,0 +1,137 @@
+//! Running no more steps at once than there are cores.
+//!
+//! The kernel shares a core evenly among the threads that want it, whatever order the [scheduler](super::scheduler)
+//! has put their tasks in. On a board with four threads and one core, a look-up would have a quarter of it beside a
+//! scan. So a thread takes a task only if there is a core for it, and the background leaves to the foreground those
+//! that it is using. `journal/one-core-for-the-light-question.md` has the figures.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use super::memory::Share;
+
+/// A step that has lasted this long may go on for minutes, so the others of its set no longer wait for it.
+const FOREGROUND_PATIENCE: Duration = Duration::from_millis(20);
+const BACKGROUND_PATIENCE: Duration = Duration::from_millis(100);
+/// The background stands still for as long as it has run, up to this. After that it has what the kernel gives it.
+const LONGEST_STANDSTILL: Duration = Duration::from_secs(2);
+
+/// The steps that are under way, on so many cores.
+#[derive(Debug)]
+pub(super) struct Cores {
+    pub(super) count: usize,
+    steps: Vec<Step>,
+    /// For how long the background has stood still and not made up for it, and since when it does so now.
+    stood_still: Duration,
+    still_since: Option<Instant>,
+}
+
+#[derive(Debug)]
+struct Step {
+    query: Arc<Share>,
+    is_background: bool,
+    started: Instant,
+}
+
+/// The cores that this thread may use just now, by its affinity and its control group.
+pub(super) fn available() -> usize {
+    std::thread::available_parallelism().map_or(usize::MAX, usize::from)
+}
+
+impl Cores {
+    pub(super) fn new(count: usize) -> Cores {
+        Cores { count, steps: Vec::new(), stood_still: Duration::ZERO, still_since: None }
+    }
+
+    /// Whether a thread that has a task waiting may take it.
+    pub(super) fn has_room(&mut self, is_background: bool, now: Instant) -> bool {
+        let patience = if is_background { BACKGROUND_PATIENCE } else { FOREGROUND_PATIENCE };
+        let is_awaited = |it: &&Step| {
+            it.is_background == is_background && now.duration_since(it.started) < patience
+        };
+        let free = self.count.saturating_sub(self.steps.iter().filter(is_awaited).count());
+        if !is_background || free == 0 {
+            return free > 0;
+        }
+        let goes_first = |it: &&Step| !it.is_background && !it.query.unwanted.is_cancelled();
+        let is_free = self.steps.iter().filter(goes_first).count() < free;
+        let stood = self.still_since.take().map_or(Duration::ZERO, |since| now - since);
+        self.stood_still = LONGEST_STANDSTILL.min(self.stood_still + stood);
+        let has_room = is_free || self.stood_still == LONGEST_STANDSTILL;
+        self.still_since = (!has_room).then_some(now);
+        has_room
+    }
+
+    pub(super) fn begin(&mut self, query: Arc<Share>, is_background: bool, started: Instant) {
+        self.steps.push(Step { query, is_background, started });
+    }
+
+    /// Ends the step of `query` that had `started` then, and has had so much `cpu`.
+    pub(super) fn end(&mut self, query: &Arc<Share>, started: Instant, cpu: Duration) {
+        let is_it = |it: &Step| it.started == started && Arc::ptr_eq(&it.query, query);
+        let step = self.steps.iter().position(is_it).expect("it has begun");
+        if self.steps.swap_remove(step).is_background {
+            self.stood_still = self.stood_still.saturating_sub(cpu);
+        }
+    }
+
+    /// Whether the background is waiting for the foreground.
+    pub(super) fn holds_back_the_background(&self) -> bool {
+        self.still_since.is_some()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::super::account::now;
+    use super::super::tests::{light, runner};
+    use super::*;
+
+    const FOREGROUND: bool = false;
+    const BACKGROUND: bool = true;
+    const STEP: Duration = Duration::from_millis(4);
+
+    #[tokio::test]
+    async fn a_step_waits_for_a_core_unless_those_that_have_them_do_not_yield() {
+        let (runner, start) = (runner(), now());
+        let (permit, mut cores) = (light(&runner).await, Cores::new(2));
+        for (set, patience) in [(BACKGROUND, BACKGROUND_PATIENCE), (FOREGROUND, FOREGROUND_PATIENCE)]
+        {
+            for _ in 0..2 {
+                assert!(cores.has_room(set, start));
+                cores.begin(Arc::clone(&permit.share), set, start);
+            }
+            assert_eq!([STEP, patience].map(|it| cores.has_room(set, start + it)), [false, true]);
+        }
+    }
+
+    #[tokio::test]
+    async fn the_background_has_the_cores_that_no_wanted_statement_is_using() {
+        let (runner, start) = (runner(), now());
+        let (short, long, mut cores) = (light(&runner).await, light(&runner).await, Cores::new(2));
+        cores.begin(Arc::clone(&short.share), FOREGROUND, start);
+        assert!(cores.has_room(BACKGROUND, start));
+        cores.begin(Arc::clone(&long.share), BACKGROUND, start);
+        assert!(!cores.has_room(BACKGROUND, start));
+        drop(short);
+        assert!(cores.has_room(BACKGROUND, start));
+    }
+
+    #[tokio::test]
+    async fn a_foreground_that_never_rests_holds_the_background_back_for_half_of_the_time() {
+        let (runner, start) = (runner(), now());
+        let (short, long, mut cores) = (light(&runner).await, light(&runner).await, Cores::new(1));
+        cores.begin(Arc::clone(&short.share), FOREGROUND, start);
+        let mut takes_a_step = |at: &Instant| {
+            let has_room = cores.has_room(BACKGROUND, *at);
+            if has_room {
+                cores.begin(Arc::clone(&long.share), BACKGROUND, *at);
+                cores.end(&long.share, *at, STEP);
+            }
+            has_room
+        };
+        let mut moments = (0..).map(|steps| start + STEP * steps);
+        assert_eq!(moments.find(&mut takes_a_step), Some(start + LONGEST_STANDSTILL));
+        assert_eq!(moments.take(1_000).filter(takes_a_step).count(), 500);
+    }
+}
