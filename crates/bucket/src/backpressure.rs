@@ -15,11 +15,14 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
+use crate::throttle::Throttle;
 use crate::{Env, Moment};
 
 /// The store is slow if most of the last few reads took longer than this. On a bad rural line, one in
 /// a hundred does.
 const SLOW: Duration = Duration::from_millis(500);
+/// One that is [throttling](crate::throttle) counts as this slow.
+const WHILE_THROTTLED: Duration = Duration::from_millis(501);
 const SAMPLES: usize = 15;
 /// An outage looks like a very slow store, but ends at once. So many quick reads in a row say that it has.
 const ALL_CLEAR: usize = 4;
@@ -34,6 +37,7 @@ const PERMITS: u32 = 1_024;
 #[derive(Debug)]
 pub(crate) struct Backpressure {
     env: Env,
+    pub(crate) throttle: Throttle,
     reads: Mutex<Reads>,
     room: Arc<Semaphore>,
     /// Reads wait here first, so that each takes the share that is due when its turn comes.
@@ -84,6 +88,7 @@ impl Drop for Timing<'_> {
 impl Backpressure {
     pub(crate) fn new(env: Env) -> Backpressure {
         Backpressure {
+            throttle: Throttle::new(env.clone()),
             env,
             reads: Mutex::default(),
             room: Arc::new(Semaphore::new(PERMITS as usize)),
@@ -118,7 +123,8 @@ impl Backpressure {
         let middle = unanswered.values().nth(unanswered.len() / 2);
         let middle = middle.filter(|_| unanswered.len() >= FEWEST_UNANSWERED);
         let waited = middle.map_or(Duration::ZERO, |&sent| self.env.since(sent));
-        Some(waited.max(*median).max(*reported)).filter(|slowness| *slowness > SLOW)
+        let slowness = Some(waited.max(*median).max(*reported)).filter(|slowness| *slowness > SLOW);
+        slowness.or_else(|| self.throttle.rate().map(|_| WHILE_THROTTLED))
     }
 
     /// Waits until a deferrable read may be sent. Keep the result until it has been answered.

@@ -16,7 +16,7 @@ use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 
 use crate::adapter::Adapter;
-use crate::backend::{Backend, Condition, Directory, PAGE_KEYS, S3, Span, Written, clamp};
+use crate::backend::{Backend, Condition, Directory, S3, Span, Written, clamp};
 use crate::backpressure::Backpressure;
 use crate::hedge::{self, ReadTimes, Timings};
 use crate::identity::Identity;
@@ -37,6 +37,9 @@ const MOST_READS: usize = 12;
 const KEY_BUSY_FOR: Duration = Duration::from_millis(1_100);
 /// A claim of a slot that is busy and yet empty is kept up for about as long as any other request.
 const BUSY_ROUNDS: u32 = 15;
+
+/// S3 counts each key of a deletion against the 3,500 writes that it takes in a second.
+const KEYS_PER_DELETION: usize = 250;
 
 /// A larger burst of urgent reads waits for the link more than for the store, and copies would slow it.
 const DOUBLED_READS_AT_ONCE: usize = 48;
@@ -224,11 +227,6 @@ impl Bucket {
     /// other handle, those of all bulk handles.
     pub fn bulk_bytes(&self) -> u64 {
         self.shared.pacer.moved_bytes(self.flow().map(|flow| &**flow))
-    }
-
-    /// What this handle has downloaded and uploaded so far, if it is [bulk](Bucket::bulk).
-    pub fn moved(&self) -> Option<[crate::Moved; 2]> {
-        self.flow().map(|flow| [&flow.down, &flow.up].map(|meter| meter.read(self.env())))
     }
 
     /// The same bucket, for reads that a person is waiting for. On a distant store with a long tail, small
@@ -545,7 +543,7 @@ impl Bucket {
     /// Deletes `keys`, whether or not they exist, in no particular order. A copy of the request
     /// may land later, so a key that was deleted must never be needed again.
     pub async fn delete(&self, keys: &[String]) -> Result<()> {
-        for page in keys.chunks(PAGE_KEYS) {
+        for page in keys.chunks(KEYS_PER_DELETION) {
             self.unless_away()?;
             let page: Arc<[String]> = page.into();
             self.request(Verb::Delete, 0, move |shared| {

@@ -181,7 +181,9 @@ impl Timings {
     pub(crate) fn schedule(&self, verb: Verb, body_bytes: usize, is_near: bool) -> Schedule {
         let (upload_bytes, download_bytes) =
             if verb == Verb::Get { (0, body_bytes) } else { (body_bytes, 0) };
-        let patience = if download_bytes >= LARGE_DOWNLOAD_BYTES { 2 } else { 1 };
+        // The store is likely to be still at work on a deletion.
+        let is_large = download_bytes >= LARGE_DOWNLOAD_BYTES || verb == Verb::Delete;
+        let patience = if is_large { 2 } else { 1 };
         let latency = match verb {
             Verb::Get => self.gets.unusual().or_else(|| self.puts.unusual()),
             Verb::Put => self.puts.unusual(),

@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use tokio::sync::{SemaphorePermit, oneshot};
 
 use crate::backend::{Condition, Download, Written, clamp};
@@ -136,7 +136,7 @@ impl Bucket {
         let bucket = self.clone();
         self.spawn(async move {
             let pacer = &bucket.shared.pacer;
-            let _metered = pacer.begin(&flow.up);
+            let _metered = pacer.begin();
             let put = bucket.request_with(Verb::Put, body_bytes, Some(progress.clone()), attempt);
             tokio::select! {
                 biased;
@@ -177,7 +177,7 @@ impl Bucket {
         range: Option<Range<u64>>,
     ) -> Result<Option<Object>> {
         let (pacer, least) = (&self.shared.pacer, self.least_window_bytes());
-        let _metered = pacer.begin(&flow.down);
+        let _metered = pacer.begin();
         let fetch = |(start, piece): (u64, Piece)| async move {
             // A store that is slow as a whole is not given more to do.
             let check = async {
@@ -266,7 +266,7 @@ impl Bucket {
         while let Some(Some(chunk)) = self.env().timeout(BODY_STALL_LIMIT, body.next()).await {
             let chunk = chunk?;
             self.shared.usage.lock().bytes_read += chunk.len() as u64;
-            self.flow().inspect(|flow| self.shared.pacer.note_moved(&flow.down, chunk.len()));
+            self.flow().inspect(|flow| self.shared.pacer.note_moved(flow, chunk.len()));
             bytes.extend_from_slice(&chunk);
         }
         if bytes.len() != expected {
@@ -306,7 +306,13 @@ impl Bucket {
             Traffic::Unhurried => UNHURRIED_COPY_AFTER,
             _ => Duration::ZERO,
         };
+        let may_wait = verb != Verb::Put
+            && (!matches!(self.traffic, Traffic::Ordinary) || self.precedence == Precedence::GivesWay);
         let send = async move {
+            let throttle = &shared.backpressure.throttle;
+            if may_wait {
+                throttle.take_turn().await;
+            }
             // Ranges of data files come in bursts that fill a thin link, which is no fault of the store's.
             let timing =
                 (verb == Verb::Get && body_bytes == 0).then(|| shared.backpressure.time_read());
@@ -315,11 +321,17 @@ impl Bucket {
             let haste = (is_urgent && !is_near).then(|| shared.haste(verb, body_bytes));
             let (haste, _permit) = haste.flatten().unzip();
             schedule.haste = haste;
+            let mut is_first = true;
             let counted_attempt = || {
                 let mut usage = shared.usage.lock();
                 usage.count(verb, 1);
                 usage.bytes_written += if verb == Verb::Put { body_bytes as u64 } else { 0 };
-                attempt(shared.clone())
+                let is_first = std::mem::take(&mut is_first);
+                attempt(shared.clone()).inspect(move |outcome| {
+                    if is_first {
+                        throttle.note(outcome.as_ref().is_err_and(Error::is_transient));
+                    }
+                })
             };
             let (env, least_wait) =
                 (shared.clock.env(), || shared.least_wait_for_a_copy().max(patience));

@@ -1,15 +1,19 @@
 //! A shed of boards behind one modem, on the simulated store and clock. `--nocapture` prints the figures.
 #![cfg(test)]
 
+use std::mem::replace;
+use std::sync::Arc;
 use std::time::Duration;
 
 use apiary_bucket::sim::{Profile, SimStore, Site};
-use apiary_bucket::{Bucket, Env, Usage};
+use apiary_bucket::{Bucket, Env, Result, Usage};
 use bytes::Bytes;
-use futures::future::join_all;
+use futures::future::{join, join_all, try_join_all};
 use futures::{StreamExt, stream};
+use parking_lot::Mutex;
 
 const BOARDS: usize = 17;
+const READS_PER_LOOK_UP: usize = 40;
 const MB: u64 = 1_000_000;
 const DOWN_BYTES_PER_S: f64 = 12.5e6;
 const UP_BYTES_PER_S: f64 = 1.875e6;
@@ -61,21 +65,12 @@ impl Shed {
         self.store.env()
     }
 
-    async fn look_up(&self) -> Duration {
-        let began = self.env().now();
-        for _round in 0..2 {
-            let read = async |_| self.asked.get_range("data", 0..4_000).await.unwrap();
-            join_all((0..20).map(read)).await;
-        }
-        self.env().since(began)
-    }
-
     async fn run(&self, name: &str, work: impl AsyncFn(&Bucket)) -> Outcome {
         let usage = || self.boards.iter().fold(Usage::default(), |sum, it| sum + it.usage());
         let (began, before, mut look_ups) = (self.env().now(), usage(), Vec::new());
         let ask = async {
             loop {
-                look_ups.push(self.look_up().await);
+                look_ups.push(look_up(&self.asked).await);
                 self.env().sleep(Duration::from_millis(500)).await;
             }
         };
@@ -94,6 +89,19 @@ impl Shed {
         );
         outcome
     }
+}
+
+async fn try_look_up(bucket: &Bucket) -> Result<Duration> {
+    let began = bucket.env().now();
+    for _round in 0..2 {
+        let reads = (0..READS_PER_LOOK_UP / 2).map(|_| bucket.get_range("data", 0..4_000));
+        try_join_all(reads).await?;
+    }
+    Ok(bucket.env().since(began))
+}
+
+async fn look_up(bucket: &Bucket) -> Duration {
+    try_look_up(bucket).await.unwrap()
 }
 
 /// Reads so many megabytes, twelve at a time.
@@ -160,6 +168,25 @@ async fn a_board_that_is_alone_gets_most_of_the_link() {
         let up = shed.run("lone uploads", async |it| upload(&it.bulk(), 12).await).await;
         assert!(up.took_s < 1.7 * (60 * MB) as f64 / UP_BYTES_PER_S);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn sweep() {
+    for (boards, megabytes, seeds) in [(1, 1, 40), (1, 4, 40), (4, 4, 12), (BOARDS, 1, 12), (BOARDS, 4, 12), (BOARDS, 30, 4)] {
+        let (mut times, mut look_ups, mut gets) = (Vec::new(), Vec::new(), 0);
+        for seed in 0..seeds {
+            let shed = Shed::rural(seed, boards).await;
+            let outcome = shed.run("short scan", async |it| scan(&it.bulk(), megabytes).await).await;
+            times.push(outcome.took_s);
+            gets += outcome.usage.gets;
+            look_ups.extend(outcome.look_ups);
+        }
+        times.sort_by(f64::total_cmp);
+        look_ups.sort();
+        let l = |p: usize| look_ups[(look_ups.len() - 1) * p / 100].as_millis();
+        eprint!("{boards}x{megabytes}: {:.2} {:.2} L{} {} g{} | ", times[times.len() / 2], times[times.len() * 9 / 10], l(50), l(95), gets / seeds / boards as u64);
+    }
+    eprintln!();
 }
 
 #[tokio::test(start_paused = true)]
@@ -304,7 +331,7 @@ async fn objects_that_the_store_is_slow_to_serve_are_not_read_in_ever_smaller_pi
     };
     tokio::select! {
         biased;
-        _ = futures::future::join(poll, serve_data_slowly) => unreachable!(),
+        _ = join(poll, serve_data_slowly) => unreachable!(),
         read = read => assert!(read.is_some()),
     }
 }
@@ -454,4 +481,108 @@ async fn on_a_slow_store_a_node_and_its_worker_have_two_reads_under_way_between_
         };
         assert!((1.4..2.05).contains(&under_way), "{under_way} with {readers} in the worker");
     }
+}
+
+/// What some readers got done in a minute.
+#[derive(Debug)]
+struct Work {
+    sent_per_s: f64,
+    /// Of each look-up, from the quickest.
+    waits: Vec<Duration>,
+    longest_write: Duration,
+}
+
+/// Four nodes each have five users who ask look-ups without a pause, and one writer. The store takes so many
+/// requests a second, and says 503 to the rest.
+async fn work_on_a_store_that_takes(profile: Profile, per_s: f64) -> Work {
+    let store = SimStore::new(0, profile);
+    let (env, minute) = (store.env(), Duration::from_secs(60));
+    let (waits, writes) = (Mutex::new(Vec::new()), Mutex::new(Vec::new()));
+    let allowance = Arc::new(Mutex::new((per_s, env.now())));
+    let node = async |_| {
+        let (bucket, link) = store.connect();
+        for _ in 0..100 {
+            bucket.get("board").await.unwrap();
+        }
+        let (allowance, clock) = (Arc::clone(&allowance), env.clone());
+        link.refuse(move |_, _| {
+            let (left, at) = &mut *allowance.lock();
+            *left = per_s.min(*left + per_s * clock.since(replace(at, clock.now())).as_secs_f64());
+            let is_refused = *left < 1.0;
+            *left -= f64::from(!is_refused);
+            is_refused
+        });
+        bucket
+    };
+    let nodes = join_all((0..4).map(node)).await;
+    let ask = async |bucket: &Bucket| loop {
+        let wait = look_up(&bucket.urgent()).await;
+        waits.lock().push(wait);
+    };
+    let write = async |bucket: &Bucket| loop {
+        let began = env.now();
+        bucket.put("rows", "1".into()).await.unwrap();
+        writes.lock().push(env.since(began));
+        env.sleep(Duration::from_secs(1)).await;
+    };
+    let users = join_all(nodes.iter().cycle().take(20).map(|it| ask(it)));
+    let sent = || nodes.iter().map(|it| it.usage().gets + it.usage().puts).sum::<u64>();
+    let before = sent();
+    env.timeout(minute, join(users, join_all(nodes.iter().map(|it| write(it))))).await;
+    let (mut waits, longest_write) = (waits.into_inner(), *writes.lock().iter().max().unwrap());
+    waits.sort();
+    let sent_per_s = (sent() - before) as f64 / minute.as_secs_f64();
+    let (count, longest) = (waits.len(), waits.last());
+    println!(
+        "{per_s} a second: {sent_per_s:.0} sent, {count} look-ups of up to {longest:.1?}, writes {longest_write:.1?}"
+    );
+    Work { sent_per_s, waits, longest_write }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_store_that_throttles_is_sent_little_more_than_it_takes_and_all_of_that_is_of_use() {
+    for (profile, per_s) in [(Profile::rural(), 1_000.0), (Profile::rural(), 300.0), (Profile::near(), 3_000.0)] {
+        let work = work_on_a_store_that_takes(profile, per_s).await;
+        assert!(work.sent_per_s < 1.35 * per_s);
+        assert!((work.waits.len() * READS_PER_LOOK_UP) as f64 > 0.85 * 60.0 * per_s);
+        assert!(work.longest_write < Duration::from_secs(3));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_store_that_fails_one_request_in_twenty_is_not_taken_to_throttle() {
+    let failing = Profile { throttled: 0.05, ..Profile::near() };
+    let work = work_on_a_store_that_takes(failing, 1e9).await;
+    assert!(*work.waits.last().unwrap() < Duration::from_millis(900));
+}
+
+#[tokio::test(start_paused = true)]
+async fn keys_that_always_fail_slow_no_other_read() {
+    let store = SimStore::new(0, Profile::near());
+    let (bucket, link) = store.connect();
+    link.refuse(|_, key| key == "broken");
+    let failures = join_all((0..8).map(|_| bucket.get("broken")));
+    let look_up = async {
+        store.env().sleep(Duration::from_millis(300)).await;
+        look_up(&bucket.urgent()).await
+    };
+    assert!(join(failures, look_up).await.1 < Duration::from_millis(100));
+}
+
+#[tokio::test(start_paused = true)]
+async fn look_ups_clear_soon_after_an_outage() {
+    let store = SimStore::new(0, Profile { throttled: 1.0, ..Profile::rural() });
+    let (env, bucket) = (store.env(), store.connect().0.urgent());
+    let until_answered = async |user: u64| {
+        env.sleep(Duration::from_secs(5 * user)).await;
+        while try_look_up(&bucket).await.is_err() {}
+    };
+    let outage = async {
+        env.sleep(Duration::from_secs(60)).await;
+        store.set_profile(Profile::rural());
+        env.now()
+    };
+    let (_, ended) = join(join_all((0..12).map(until_answered)), outage).await;
+    println!("cleared in {:.1?}, after {} GETs", env.since(ended), bucket.usage().gets);
+    assert!(env.since(ended) < Duration::from_secs(5));
 }

@@ -1,6 +1,7 @@
 //! The four things that Apiary needs from a store. Each call is one attempt: retries, hedges and
 //! time limits belong to [`Bucket`](crate::Bucket).
 
+mod addresses;
 mod directory;
 mod mounts;
 mod pools;

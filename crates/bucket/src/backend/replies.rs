@@ -8,12 +8,14 @@
 //! | --- | --- |
 //! | an object, or part of one | Last-Modified, and an `x-amz-` header or an ETag of S3's form; it is not HTML |
 //! | to a PUT | no body, and an `x-amz-` header or the MD5 of what was sent as its ETag |
-//! | to a listing or a deletion | S3's XML for it, whole |
+//! | to a listing, a deletion, or the opening of a directory bucket's session | S3's XML for it, whole |
 //! | an error | S3's XML for it, whole; "no such key" also has the status 404 |
 //!
 //! Redirects are not followed, and a reply that a cache has kept is not believed. R2 sends no `x-amz-`
 //! headers, and an encrypted bucket's ETags are not MD5s, which is why either will do. A header that
 //! the request had does not count, since a gateway may send those back.
+
+use std::sync::Arc;
 
 use bytes::Bytes;
 use chrono::{DateTime, Utc};
@@ -24,6 +26,7 @@ use object_store::client::{ClientConfigKey, HttpError, HttpErrorKind, HttpReques
 use reqwest::header::HeaderMap;
 use reqwest::{Certificate, Client, Method, NoProxy, Proxy, StatusCode, redirect};
 
+use super::addresses::FewAddresses;
 use crate::pacing::Upload;
 
 /// Several times a full page of a listing.
@@ -31,7 +34,7 @@ const MOST_XML_BYTES: usize = 8 << 20;
 
 pub(super) type Failure = Box<dyn std::error::Error + Send + Sync>;
 
-/// The client that `object_store` would make of `options`, but for following no redirect.
+/// The client that `object_store` would make of `options`, but for following no redirect and trying few addresses.
 pub(super) fn client(options: &ClientOptions) -> Result<Client, Failure> {
     use ClientConfigKey as Key;
     let text = |key| options.get_config_value(&key);
@@ -46,6 +49,7 @@ pub(super) fn client(options: &ClientOptions) -> Result<Client, Failure> {
         .https_only(!is_on(Key::AllowHttp))
         .danger_accept_invalid_certs(is_on(Key::AllowInvalidCertificates))
         .pool_idle_timeout(duration(Key::PoolIdleTimeout)?)
+        .dns_resolver(Arc::new(FewAddresses::default()))
         .http1_only()
         .no_gzip()
         .no_brotli()
@@ -70,6 +74,7 @@ pub(super) enum Asked {
     Write(Bytes),
     List,
     Delete,
+    Session,
 }
 
 /// Why a reply is not believed.
@@ -98,6 +103,7 @@ impl Asked {
             None if request.uri().query().is_some_and(|it| it.contains("list-type=")) => {
                 Asked::List
             }
+            None if request.uri().query() == Some("session") => Asked::Session,
             None => Asked::Read,
         }
     }
@@ -166,6 +172,7 @@ impl Asked {
                 }
             }
             Asked::List if is_document(&xml, "ListBucketResult") => {}
+            Asked::Session if is_document(&xml, "CreateSessionResult") => {}
             Asked::Delete if is_document(&xml, "DeleteResult") => {}
             _ => return Err(foreign("a body that is not S3's")),
         }

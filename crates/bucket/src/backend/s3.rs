@@ -215,6 +215,16 @@ fn classify(error: object_store::Error) -> Error {
         _ if says(&error, "RequestTimeTooSkewed") => Error::Unavailable(chain(&error)),
         // versitygw answers 404 to an access key that it does not know.
         _ if says(&error, "XAdminUserNotFound") => Error::Denied(chain(&error)),
+        _ if says(&error, "ExpiredToken") || says(&error, "InvalidToken") => {
+            Error::Denied(chain(&error))
+        }
+        // S3 redirects without saying where to, or else refuses the region that the request was signed for.
+        _ if error.to_string().contains("redirect without LOCATION")
+            || says(&error, "AuthorizationHeaderMalformed")
+            || says(&error, "IllegalLocationConstraintException") =>
+        {
+            Error::Misconfigured(format!("it is not in AWS_REGION: {}", chain(&error)))
+        }
         PermissionDenied { .. } | Unauthenticated { .. } => Error::Denied(chain(&error)),
         _ => Error::Unavailable(blame_clock(chain(&error))),
     }
@@ -281,12 +291,15 @@ mod tests {
     }
 
     fn open_by(listener: &TcpListener, clock: StoreClock) -> S3 {
-        let builder = AmazonS3Builder::new()
+        S3::open_with(builder_for(listener), "bucket", "", clock).unwrap()
+    }
+
+    fn builder_for(listener: &TcpListener) -> AmazonS3Builder {
+        AmazonS3Builder::new()
             .with_endpoint(format!("http://{}", listener.local_addr().unwrap()))
             .with_allow_http(true)
             .with_access_key_id("key")
-            .with_secret_access_key("secret");
-        S3::open_with(builder, "bucket", "", clock).unwrap()
+            .with_secret_access_key("secret")
     }
 
     /// Whether a store that gives `reply` is taken to have the key, or else what the error is.
@@ -332,13 +345,17 @@ mod tests {
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
         let clock = StoreClock::new(Env::system(), machine_time());
         let store = open_by(&listener, clock.clone());
+        serve_in_turn(listener, replies);
+        (store, clock)
+    }
+
+    fn serve_in_turn(listener: TcpListener, replies: Vec<String>) {
         std::thread::spawn(move || {
             for reply in replies {
                 let (connection, _) = listener.accept().unwrap();
                 std::thread::spawn(move || serve(&connection, &Barrier::new(1), &reply));
             }
         });
-        (store, clock)
     }
 
     /// Whether a read, a write, a claim, a listing and a deletion are each taken to have succeeded.
@@ -391,6 +408,34 @@ mod tests {
         }
         let denied = reply("403 Forbidden", "<Error><Code>AccessDenied</Code></Error>");
         assert!(matches!(has_key(denied, None).await, Err(Error::Denied(_))));
+    }
+
+    #[tokio::test]
+    async fn a_wrong_region_or_an_expired_token_is_no_outage() {
+        let error = async |status, code: &str| {
+            let body = format!("<Error><Code>{code}</Code></Error>");
+            has_key(reply(status, &body), None).await.unwrap_err()
+        };
+        let (moved, bad) = ("301 Moved Permanently", "400 Bad Request");
+        for (status, code) in [(moved, "PermanentRedirect"), (bad, "AuthorizationHeaderMalformed")] {
+            assert!(matches!(error(status, code).await, Error::Misconfigured(_)), "{code}");
+        }
+        assert!(matches!(error(bad, "ExpiredToken").await, Error::Denied(_)));
+        assert!(has_key(reply(moved, PAGE), None).await.unwrap_err().is_transient());
+    }
+
+    #[tokio::test]
+    async fn a_directory_bucket_is_read_in_a_session() {
+        let session = "<CreateSessionResult><Credentials><SessionToken>t</SessionToken>\
+                       <SecretAccessKey>s</SecretAccessKey><AccessKeyId>k</AccessKeyId>\
+                       <Expiration>2099-01-01T00:00:00Z</Expiration></Credentials></CreateSessionResult>";
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let builder = builder_for(&listener).with_s3_express(true);
+        let clock = StoreClock::new(Env::system(), machine_time());
+        let store = S3::open_with(builder, "bucket--use1-az4--x-s3", "", clock).unwrap();
+        let replies = [("200 OK", session), ("404 Not Found", NO_SUCH_KEY)];
+        serve_in_turn(listener, replies.map(|(status, body)| reply_with(status, &[], body)).into());
+        assert!(store.get("key", None).await.unwrap().is_none());
     }
 
     #[tokio::test]

@@ -1,6 +1,5 @@
-//! How much some bulk transfers have moved, and how long that took.
+//! For how long a process has had some bulk transfer under way.
 
-use std::fmt;
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -8,11 +7,10 @@ use parking_lot::Mutex;
 use crate::{Env, Moment};
 
 #[derive(Debug, Default)]
-pub(crate) struct Meter(Mutex<Counts>);
+pub(super) struct Meter(Mutex<Counts>);
 
 #[derive(Debug, Default)]
 struct Counts {
-    bytes: u64,
     under_way: usize,
     busy_since: Option<Moment>,
     busy: Duration,
@@ -20,15 +18,6 @@ struct Counts {
 
 /// A transfer that is under way or waits for its turn, until this is dropped.
 pub(crate) struct Metered<'a>(&'a Meter, &'a Env);
-
-/// What a [bulk](crate::Bucket::bulk) handle has moved in one direction.
-#[derive(Debug, Clone, Copy)]
-pub struct Moved {
-    /// Unfinished transfers are included.
-    pub bytes: u64,
-    /// The time in which some transfer was under way, or waited for its turn.
-    pub busy: Duration,
-}
 
 impl Meter {
     pub(super) fn begin<'a>(&'a self, env: &'a Env) -> Metered<'a> {
@@ -38,13 +27,9 @@ impl Meter {
         Metered(self, env)
     }
 
-    pub(super) fn add(&self, bytes: usize) {
-        self.0.lock().bytes += bytes as u64;
-    }
-
-    pub(crate) fn read(&self, env: &Env) -> Moved {
-        let Counts { bytes, busy, busy_since, .. } = *self.0.lock();
-        Moved { bytes, busy: busy + busy_since.map_or(Duration::ZERO, |since| env.since(since)) }
+    pub(super) fn busy(&self, env: &Env) -> Duration {
+        let Counts { busy, busy_since, .. } = *self.0.lock();
+        busy + busy_since.map_or(Duration::ZERO, |since| env.since(since))
     }
 }
 
@@ -57,11 +42,5 @@ impl Drop for Metered<'_> {
         {
             counts.busy += self.1.since(since);
         }
-    }
-}
-
-impl fmt::Display for Moved {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "{:.2} MB in {:.1} s", self.bytes as f64 / 1e6, self.busy.as_secs_f64())
     }
 }

@@ -15,13 +15,13 @@ mod upload;
 mod window;
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures::future::{OptionFuture, select_all};
 use parking_lot::Mutex;
 
 use self::base_delay::{BaseDelay, Uptime};
-pub use self::meter::Moved;
 use self::meter::{Meter, Metered};
 pub(crate) use self::upload::{Progress, Upload};
 use self::window::{Answer, Window};
@@ -74,8 +74,7 @@ pub(crate) struct Flow {
     queue: tokio::sync::Mutex<()>,
     /// Held by the one upload of the flow that is handing over its body.
     sending: tokio::sync::Mutex<()>,
-    pub(crate) down: Meter,
-    pub(crate) up: Meter,
+    moved_bytes: AtomicU64,
 }
 
 /// Paces the bulk transfers of one process.
@@ -87,6 +86,7 @@ pub(crate) struct Pacer {
     started: Moment,
     /// All flows together, in both directions.
     total: Meter,
+    moved_bytes: AtomicU64,
     downloads: Watched<Downloads>,
     download_queue: tokio::sync::Mutex<()>,
     upload_window: Mutex<Window>,
@@ -136,11 +136,13 @@ impl Downloads {
         if wanted_bytes <= REQUEST_BYTES {
             window_bytes = window_bytes.max(LEAST_WINDOW_FOR_TINY_READS_BYTES);
         }
-        let longest = LONG_PIECE_BYTES.max(window_bytes / PIECES_PER_WINDOW);
+        let small = (window::knob("PIECE") as u64) << 10;
+        let is_small = self.window.is_starting && small > 0;
+        let longest = if is_small { small } else { LONG_PIECE_BYTES }.max(window_bytes / PIECES_PER_WINDOW);
         let free = window_bytes.saturating_sub(self.bytes_in_flight);
         let has_room =
             self.bytes_in_flight == 0 || free >= wanted_bytes.clamp(REQUEST_BYTES, longest / 2);
-        let bytes = free.clamp(SHORTEST_PIECE_BYTES, longest);
+        let bytes = free.clamp(SHORTEST_PIECE_BYTES.min(longest), longest);
         // A short remainder is not worth a request of its own.
         has_room.then_some(if wanted_bytes < bytes + bytes / 4 { wanted_bytes } else { bytes })
     }
@@ -157,6 +159,7 @@ impl Pacer {
             delays: Mutex::default(),
             started: now,
             total: Meter::default(),
+            moved_bytes: AtomicU64::default(),
             downloads: Watched::new(Downloads { window, bytes_in_flight: 0, not_before: now }),
             download_queue: tokio::sync::Mutex::default(),
             upload_window: Mutex::new(Window::new(
@@ -181,7 +184,7 @@ impl Pacer {
     }
 
     fn uptime(&self) -> Uptime {
-        Uptime { all: self.env.since(self.started), busy: self.total.read(&self.env).busy }
+        Uptime { all: self.env.since(self.started), busy: self.total.busy(&self.env) }
     }
 
     /// The median time of a read when the link is free, once that is known.
@@ -198,22 +201,19 @@ impl Pacer {
         self.delays.lock().base.inherit(delay, self.uptime());
     }
 
-    /// Counts a transfer as under way, for a flow's `meter` and for the process, until the result is dropped.
-    pub(crate) fn begin<'a>(&'a self, meter: &'a Meter) -> [Metered<'a>; 2] {
-        [meter, &self.total].map(|meter| meter.begin(&self.env))
+    /// Counts a transfer as under way, until the result is dropped.
+    pub(crate) fn begin(&self) -> Metered<'_> {
+        self.total.begin(&self.env)
     }
 
-    pub(crate) fn note_moved(&self, meter: &Meter, bytes: usize) {
-        self.total.add(bytes);
-        meter.add(bytes);
+    pub(crate) fn note_moved(&self, flow: &Flow, bytes: usize) {
+        self.moved_bytes.fetch_add(bytes as u64, Relaxed);
+        flow.moved_bytes.fetch_add(bytes as u64, Relaxed);
     }
 
     /// What one `flow` has moved so far, or all of them.
     pub(crate) fn moved_bytes(&self, flow: Option<&Flow>) -> u64 {
-        match flow {
-            Some(flow) => flow.down.read(&self.env).bytes + flow.up.read(&self.env).bytes,
-            None => self.total.read(&self.env).bytes,
-        }
+        flow.map_or(&self.moved_bytes, |flow| &flow.moved_bytes).load(Relaxed)
     }
 
     pub(crate) fn is_near(&self) -> bool {

@@ -127,7 +127,7 @@ impl Slicing {
         let Slicing { pacer, flow, progress } = self;
         if let Some(flow) = flow {
             bytes = progress.held_back_by(pacer.next_slice_bytes(bytes as u64)).await as usize;
-            pacer.note_moved(&flow.up, bytes);
+            pacer.note_moved(flow, bytes);
         }
         progress.0.change(|it| {
             it.last_slice = Some(pacer.env.now());

@@ -36,6 +36,8 @@ const MOST_BYTES: f64 = (256 << 20) as f64;
 const FORGOTTEN_AFTER: Duration = Duration::from_secs(3);
 const FORGOTTEN_IF_NEAR_AFTER: Duration = Duration::from_secs(600);
 
+pub(super) fn knob(name: &str) -> f64 { std::env::var(name).map_or(0.0, |it| it.parse().unwrap()) }
+
 /// The time of one request.
 pub(super) struct Answer {
     /// How much of the window it stands for.
@@ -55,6 +57,8 @@ pub(super) struct Window {
     round_trip: Duration,
     last_used: Option<Moment>,
     very_slow_in_a_row: u32,
+    slow_in_a_row: u32,
+    pub(super) is_starting: bool,
     slow_since: Option<Moment>,
 }
 
@@ -70,6 +74,8 @@ impl Window {
             round_trip,
             last_used,
             very_slow_in_a_row,
+            slow_in_a_row: 0,
+            is_starting: false,
             slow_since,
         }
     }
@@ -98,7 +104,7 @@ impl Window {
         };
         let limit = limit + self.time_for(self.first_bytes as u64);
         if self.last_used.replace(now).is_none_or(|used| now - used > limit) {
-            *self = Window { bytes, round_trip, very_slow_in_a_row: 0, slow_since: None, ..*self };
+            *self = Window { bytes, round_trip, very_slow_in_a_row: 0, slow_in_a_row: 0, is_starting: !is_near && self.first_bytes > 50e3, slow_since: None, ..*self };
         }
     }
 
@@ -108,6 +114,11 @@ impl Window {
         let target = LOWEST_TARGET.max(base + TARGET_DELAY + further);
         let growth = (target.as_secs_f64() - took.as_secs_f64()) / FULL_GROWTH_AT.as_secs_f64();
         let weight = (bytes as f64).min(self.bytes * MOST_WEIGHT);
+        self.slow_in_a_row = if took > target { self.slow_in_a_row + 1 } else { 0 };
+        self.is_starting &= f64::from(self.slow_in_a_row) < knob("EXIT") && self.bytes < knob("TOP") * self.first_bytes;
+        if self.is_starting && is_window_full && growth > 0.0 {
+            self.bytes += knob("GAIN") * (growth * knob("STEEP")).min(1.0) * bytes as f64;
+        }
         self.bytes += growth.clamp(-MOST_SHRINKING, f64::from(is_window_full)) * weight;
 
         self.very_slow_in_a_row =
