@@ -108,10 +108,18 @@ impl Memory {
     /// what they take beyond that is counted. Only the undersized nodes of tests, which would have next
     /// to nothing left for work, count fewer.
     pub fn used_percent(&self) -> usize {
-        let Some(limit_bytes) = self.limit_bytes else { return 0 };
-        let other = Resident::of(self.other_process.load(Relaxed));
-        let Resident { heap_bytes, file_bytes } =
-            Resident::of("self").with(other).with_unshared_pages(limit_bytes);
+        self.limit_bytes.map_or(0, |_| self.percent_used_by(self.processes()))
+    }
+
+    /// The sizes of this process and of the node's other one, just now.
+    pub fn processes(&self) -> [Resident; 2] {
+        [Resident::of("self"), Resident::of(self.other_process.load(Relaxed))]
+    }
+
+    /// [`Memory::used_percent`] when they had those sizes.
+    pub fn percent_used_by(&self, [own, other]: [Resident; 2]) -> usize {
+        let limit_bytes = self.limit_bytes();
+        let Resident { heap_bytes, file_bytes } = own.with(other).with_unshared_pages(limit_bytes);
         let most_file_bytes = limit_bytes.saturating_sub(LEAST_HEAP_BYTES).max(limit_bytes / 4);
         self.percent(heap_bytes + file_bytes.min(most_file_bytes).saturating_sub(limit_bytes / 10))
     }

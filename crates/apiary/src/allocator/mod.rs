@@ -250,6 +250,14 @@ fn resident_of_others() -> Resident {
     others.filter_map(resident_of).fold(Resident::default(), Resident::with)
 }
 
+/// What the heap of this process, which has the size `own`, will come to with a block of `new_bytes` in place of one of
+/// `old_bytes`.
+fn heap_with(own: Resident, old_bytes: usize, new_bytes: usize) -> usize {
+    // The old block is held while it is copied, and the rest of the new one is written afterwards.
+    let written_bytes = old_bytes.max(new_bytes - old_bytes);
+    (own.heap_bytes + written_bytes).max(LARGE_BLOCKS_BYTES.load(Relaxed) + new_bytes - old_bytes)
+}
+
 impl Watch {
     fn percent(&self, bytes: usize) -> usize {
         bytes.div_ceil(self.limit_bytes / 100)
@@ -260,15 +268,12 @@ impl Watch {
     fn percent_with(&self, old_bytes: usize, new_bytes: usize) -> usize {
         let own = read_resident(&self.statm).unwrap_or_default();
         let node = own.with(resident_of_others()).with_unshared_pages(self.limit_bytes);
-        // The old block is held while it is copied, and the rest of the new one is written afterwards.
-        let written_bytes = old_bytes.max(new_bytes - old_bytes);
-        let large_bytes = LARGE_BLOCKS_BYTES.load(Relaxed);
-        let slack_bytes = node.heap_bytes.saturating_sub(large_bytes);
+        let slack_bytes = node.heap_bytes.saturating_sub(LARGE_BLOCKS_BYTES.load(Relaxed));
         let percent = self.percent(node.heap_bytes + node.file_bytes);
         SPARE.gives_back.store(percent > GIVE_BACK_PERCENT, Relaxed);
         let is_tight = percent > TIGHT_PERCENT && self.percent(slack_bytes) > SLACK_PERCENT;
         IS_TIGHT.store(is_tight, Relaxed);
-        let own_bytes = (own.heap_bytes + written_bytes).max(large_bytes + new_bytes - old_bytes);
+        let own_bytes = heap_with(own, old_bytes, new_bytes);
         self.percent((node.heap_bytes - own.heap_bytes + node.file_bytes).saturating_add(own_bytes))
     }
 
@@ -316,11 +321,12 @@ impl Watch {
             std::thread::sleep(WAIT_AT_CEILING);
         }
         let percent = self.percent_with(old_bytes, new_bytes);
+        let own = read_resident(&self.statm).unwrap_or_default();
         last_words::exit(
             format_args!(
                 "a block of {new_bytes} bytes would take the node to {percent}% of its --memory"
             ),
-            Culprit::of_allocation(new_bytes, percent),
+            Culprit::of_allocation(new_bytes, heap_with(own, old_bytes, new_bytes)),
             if self.role == Role::Quarantine { EXIT_CROWDED_OUT } else { EXIT_OVER_LIMIT },
         );
     }

@@ -56,7 +56,8 @@ const STOP_AT_PERCENT: usize = 80;
 /// grown by this much meanwhile. Otherwise it is not the cause, and stopping it would free nothing.
 const SUSPECT_CPU: Duration = Duration::from_millis(50);
 const SUSPECT_GROWTH_PERCENT: usize = 3;
-/// A query is too large only if the node has grown by this much since it began. With less, it was full already.
+/// A query is too large only if the worker's heap has grown by this much since it began. With less,
+/// something else has filled the node.
 const GUILTY_GROWTH_PERCENT: usize = 10;
 /// A block of this size does not fit beside the program and its query's other needs, however idle the node is.
 const HOPELESS_BLOCK_PERCENT: usize = 50;
@@ -129,7 +130,7 @@ pub struct Memory {
     /// Wakes whoever waits until the worker is used.
     used: Notify,
     near_limit: AtomicBool,
-    /// Whether it has lately been [crowded](Memory::is_crowded). The allocator can read this without a lock.
+    /// Whether it has lately been [crowded](Memory::crowds). The allocator can read this without a lock.
     was_crowded: AtomicBool,
     /// Whether the process was [too large for a query that runs alone](Idle::crowds_a_lone_query) when it was last idle.
     crowds_a_lone_query: AtomicBool,
@@ -327,6 +328,7 @@ impl Memory {
     ) -> Arc<Share> {
         let (granted, may_borrow) = (self.bytes(grant.places()), class == Class::Light);
         let (stopped, fitting) = (CancellationToken::new(), account.fitting());
+        let processes = self.files.processes();
         let share = Arc::new(Share {
             memory: Arc::clone(self),
             class,
@@ -338,7 +340,8 @@ impl Memory {
             stopped,
             failure: OnceLock::new(),
             began: self.env.now(),
-            first_percent: self.files.used_percent(),
+            first_percent: self.files.percent_used_by(processes),
+            first_heap_bytes: processes.map(|it| it.heap_bytes),
             is_crowded_out: AtomicBool::new(false),
             can_make_way: AtomicBool::new(false),
             holds_back_answer: AtomicBool::new(false),
@@ -357,10 +360,12 @@ impl Memory {
         if now - sample.at < SAMPLE_INTERVAL {
             return;
         }
-        let (percent, running) = (self.files.used_percent(), self.running());
+        let (processes, running) = (self.files.processes(), self.running());
+        let percent = self.files.percent_used_by(processes);
+        let [worker_bytes, node_bytes] = processes.map(|it| it.heap_bytes);
         (sample.at, sample.percent) = (now, percent);
         self.near_limit.store(percent >= SPILL_AT_PERCENT, Relaxed);
-        if running.iter().any(|it| it.is_alone()) && self.is_crowded() {
+        if running.iter().any(|it| it.is_alone() && self.crowds(it, node_bytes)) {
             sample.last_crowded = Some(now);
         }
         self.was_crowded
@@ -369,7 +374,7 @@ impl Memory {
             sample.last_used = now;
         }
         if percent >= SPILL_AT_PERCENT {
-            self.thin_crowd(&running, percent);
+            self.thin_crowd(&running, worker_bytes);
         }
         let may_be_the_cause = |share: &&Arc<Share>| {
             let has_grown = percent >= share.first_percent + SUSPECT_GROWTH_PERCENT;
@@ -394,7 +399,7 @@ impl Memory {
                         reserved_bytes = largest.reserved(),
                         "stopping a query to save memory"
                     );
-                    largest.stop(percent);
+                    largest.stop(worker_bytes);
                 }
             }
             sample.last_stop = Some((now, percent));
@@ -402,7 +407,7 @@ impl Memory {
     }
 
     /// Has the newest of a crowd start again, and wait for a grant.
-    pub(super) fn thin_crowd(&self, running: &[Arc<Share>], percent: usize) {
+    pub(super) fn thin_crowd(&self, running: &[Arc<Share>], worker_bytes: usize) {
         let crowd = running.iter().filter(|it| {
             it.class == Class::Light && !it.unwanted.is_cancelled() && it.reserved() > self.bytes(1)
         });
@@ -410,15 +415,17 @@ impl Memory {
             // The lock is held, so that no row can leave between the look and the stop.
             let awaits_first_rows = share.awaits_first_rows.lock();
             if *awaits_first_rows {
-                share.stop(percent);
+                share.stop(worker_bytes);
             }
         }
     }
 
-    /// Whether much is held by the work that goes on beside a query that runs alone.
-    fn is_crowded(&self) -> bool {
+    /// Whether much is held by the work that goes on beside a query that runs `alone`. Not all of the node's own work
+    /// is claimed, so it also counts by how far that process's heap has grown, to `node_bytes`.
+    fn crowds(&self, alone: &Share, node_bytes: usize) -> bool {
+        let of_node = node_bytes.saturating_sub(alone.first_heap_bytes[1]);
         let undeclared = self.bytes(UNDECLARED_PERCENT) * self.wanted().saturating_sub(1);
-        let others = self.claimed_by_node.load(Relaxed) + self.borrowed.load(Relaxed) + undeclared;
+        let others = self.claimed_by_node.load(Relaxed).max(of_node) + self.borrowed.load(Relaxed) + undeclared;
         others >= self.bytes(CROWDED_PERCENT)
     }
 
@@ -489,6 +496,8 @@ pub struct Share {
     began: Moment,
     /// The size of the node then.
     first_percent: usize,
+    /// That of the worker's heap, and of the node's own.
+    first_heap_bytes: [usize; 2],
     /// Whether it was last denied memory because of the size of a process that others had filled.
     is_crowded_out: AtomicBool,
     /// Whether it has run for long and has sent no rows, so that it could be started again.
@@ -578,18 +587,18 @@ impl Share {
         self.class == Class::Alone
     }
 
-    /// Whether it is this query's own fault that the node would be `percent` full with a block of `bytes` more.
-    /// It takes no lock.
-    pub fn is_too_large_at(&self, percent: usize, bytes: usize) -> bool {
+    /// Whether it is this query's own fault that the node has no room for a block of `bytes`, with which the worker's
+    /// heap would have `worker_bytes`. It takes no lock.
+    pub fn is_too_large_at(&self, worker_bytes: usize, bytes: usize) -> bool {
         bytes >= self.memory.bytes(HOPELESS_BLOCK_PERCENT)
-            || percent >= self.first_percent + GUILTY_GROWTH_PERCENT
+            || worker_bytes >= self.first_heap_bytes[0] + self.memory.bytes(GUILTY_GROWTH_PERCENT)
                 && !self.memory.was_crowded.load(Relaxed)
     }
 
-    /// Ends the query, because the node is `percent` full.
-    fn stop(&self, percent: usize) {
+    /// Ends the query, because the node is full with a worker of `worker_bytes`.
+    fn stop(&self, worker_bytes: usize) {
         if !self.stopped.is_cancelled() {
-            self.is_crowded_out.store(!self.is_too_large_at(percent, 0), Relaxed);
+            self.is_crowded_out.store(!self.is_too_large_at(worker_bytes, 0), Relaxed);
             self.stopped.cancel();
         }
     }

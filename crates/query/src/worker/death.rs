@@ -49,15 +49,15 @@ pub(super) fn working_for<T>(statement: Id, work: impl FnOnce() -> T) -> T {
 }
 
 impl Culprit {
-    /// Who is to blame if this thread cannot have a block of `bytes`, which would make the node `node_percent`
-    /// full. It neither allocates nor locks.
-    pub fn of_allocation(bytes: usize, node_percent: usize) -> Option<Culprit> {
+    /// Who is to blame if this thread cannot have a block of `bytes`, with which the worker's heap would have
+    /// `worker_bytes`. It neither allocates nor locks.
+    pub fn of_allocation(bytes: usize, worker_bytes: usize) -> Option<Culprit> {
         const LARGE_REPLY_BYTES: usize = 16 << 20;
         let offence = |too_large| if too_large { Offence::TooLarge } else { Offence::CrowdedOut };
         let of_query = runtime::with_current_query(|query| Culprit {
             statement: query.statement(),
             is_alone: query.is_alone(),
-            offence: offence(query.is_too_large_at(node_percent, bytes)),
+            offence: offence(query.is_too_large_at(worker_bytes, bytes)),
             better_fitting: query.better_fitting(),
         });
         of_query.or_else(|| {
