@@ -12,6 +12,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 
+use crate::pacing::window::knob;
 use crate::{Env, Moment};
 
 /// The share that is turned away is a moving mean of about so many requests.
@@ -21,6 +22,8 @@ const BEGINS_AT: f64 = 0.3;
 const ENDS_AT: f64 = 0.03;
 /// It also ends when none has been turned away for this long.
 const FORGOTTEN_AFTER: Duration = Duration::from_millis(1_500);
+/// Early copies would bring it back at once, so there are none for this much longer.
+const NO_HASTE_FOR: Duration = Duration::from_secs(10);
 /// In requests a second. The rate comes to rest where one in seven is turned away.
 const RISE: f64 = 1.0;
 const FALL: f64 = 6.0;
@@ -45,12 +48,14 @@ struct State {
     /// How many were taken in about the second up to then.
     taken: (f64, Moment),
     rate: Option<f64>,
+    /// When one was last turned away although there was a limit.
+    last_throttled: Option<Moment>,
 }
 
 impl Throttle {
     pub(crate) fn new(env: Env) -> Throttle {
         let now = env.now();
-        let state = State { refused_share: 0.0, last_refused: now, taken: (0.0, now), rate: None };
+        let state = State { refused_share: 0.0, last_refused: now, taken: (0.0, now), rate: None, last_throttled: None };
         Throttle { env, state: Mutex::new(state), queue: tokio::sync::Mutex::new(now) }
     }
 
@@ -65,11 +70,19 @@ impl Throttle {
             state.last_refused = now;
         }
         let rate = match state.rate {
-            None => (state.refused_share > BEGINS_AT).then_some(taken),
-            Some(_) if state.refused_share < ENDS_AT => None,
-            Some(rate) => Some(if is_refused { rate - FALL } else { rate + RISE }),
+            None => (state.refused_share > BEGINS_AT + knob("DBEGIN")).then_some(taken),
+            Some(_) if state.refused_share < ENDS_AT + knob("DEND") => None,
+            Some(rate) => Some(if is_refused { rate - FALL - knob("DFALL") } else { rate + RISE + knob("DRISE") }),
         };
         state.rate = rate.map(|rate| rate.max(LEAST_RATE));
+        if is_refused && rate.is_some() {
+            state.last_throttled = Some(now);
+        }
+    }
+
+    /// Whether the store has room for requests that are sent twice.
+    pub(crate) fn allows_haste(&self) -> bool {
+        self.state.lock().last_throttled.is_none_or(|at| self.env.since(at) > NO_HASTE_FOR)
     }
 
     /// The requests that may leave in a second, if there is a limit.

@@ -318,7 +318,7 @@ impl Bucket {
                 (verb == Verb::Get && body_bytes == 0).then(|| shared.backpressure.time_read());
             let is_near = shared.pacer.is_near();
             let mut schedule = shared.timings.lock().schedule(verb, body_bytes, is_near);
-            let haste = (is_urgent && !is_near).then(|| shared.haste(verb, body_bytes));
+            let haste = (is_urgent && !is_near && throttle.allows_haste()).then(|| shared.haste(verb, body_bytes));
             let (haste, _permit) = haste.flatten().unzip();
             schedule.haste = haste;
             let mut is_first = true;

@@ -56,17 +56,19 @@ fn handlers() -> Vec<Handler> {
     handlers
 }
 
-/// Is the worker of the node at the other end of `socket`, whose process has the id `node`.
+/// Is the worker of the node at the other end of `socket`, whose process has the id `node`. `heap_in_use` tells
+/// the bytes that this one has allocated and not freed.
 pub async fn serve_as_worker(
     socket: impl AsyncRead + AsyncWrite + Send + 'static,
     node: u32,
     bucket: Bucket,
     compute: Compute,
     config: Config,
+    heap_in_use: fn() -> usize,
 ) -> Result<Retirement> {
     let resources = Resources::start(bucket, compute, config)?;
     resources.runner.memory.files.share_with_process(node);
-    Ok(worker::serve(socket, resources, handlers()).await)
+    Ok(worker::serve(socket, resources, handlers(), heap_in_use).await)
 }
 
 impl Engine {

@@ -12,6 +12,7 @@
 //!   out of work.
 //! - A query worker keeps the last few blocks that it has freed as [`spare`] ones, and may give back the pages of the rest.
 //!   A thread also keeps a few [`small`] ones until it runs out of work.
+//! - A query worker counts what it has [in use](in_use), and so knows how much the allocator wastes.
 //! - A query worker [ends](crate::last_words) rather than take the node past its limit. So does a task in quarantine.
 //! - The node ends a worker that holds the room which its own work needs.
 //!
@@ -22,6 +23,7 @@
 #![allow(unsafe_code, reason = "an allocator cannot be written without it")]
 
 mod heap;
+pub(crate) mod in_use;
 mod small;
 mod spare;
 
@@ -71,6 +73,7 @@ pub(crate) fn trim() {
 /// Only threads that last may call this.
 pub(crate) fn collect_thread() {
     small::start_afresh();
+    in_use::keep_own_count();
     let (looks, sweeps) = (LOOKS_SINCE_COLLECTION.get(), SWEEPS.load(Relaxed));
     if looks >= LOOKS_PER_COLLECTION || looks > 0 && SWEEPS_AT_COLLECTION.get() != sweeps {
         LOOKS_SINCE_COLLECTION.set(0);
@@ -87,6 +90,7 @@ fn sweep_for_ever() {
         SWEEPS.fetch_add(1, Relaxed);
         trim();
         heap::trim_c_library();
+        if SWEEPS.load(Relaxed) % 5 == 0 { tracing::warn!("HEAP worker={} res={} file={} live={:?}", WATCH.get().is_some_and(|it| it.role == Role::Worker), Resident::of("self").heap_bytes >> 20, Resident::of("self").file_bytes >> 20, LIVE.each_ref().map(|it| it.load(Relaxed) >> 20)); } // TEMP
         pages.count(OTHER_PROCESS.load(Relaxed));
     }
 }
@@ -94,10 +98,14 @@ fn sweep_for_ever() {
 /// Sizes always fit an `isize`: `Layout` promises it.
 #[inline]
 fn account(freed_bytes: usize, taken_bytes: usize) {
+    let class = |b: usize| if b <= 10 << 10 { 0 } else if b <= 84 << 10 { 1 } else if b <= 512 << 10 { 2 } else { 3 }; // TEMP
+    if freed_bytes > 0 { LIVE[class(freed_bytes)].fetch_sub(freed_bytes, Relaxed); } // TEMP
+    if taken_bytes > 0 { LIVE[class(taken_bytes)].fetch_add(taken_bytes, Relaxed); } // TEMP
+    let growth = taken_bytes as isize - freed_bytes as isize;
+    in_use::add(growth);
     if !LIMITED.load(Relaxed) {
         return;
     }
-    let growth = taken_bytes as isize - freed_bytes as isize;
     if ROOM_BYTES.fetch_sub(growth, Relaxed) < growth {
         LIMITED.store(false, Relaxed); // Leaving may allocate.
         std::process::exit(EXIT_OVER_LIMIT);
@@ -144,6 +152,7 @@ static OTHER_PROCESS: AtomicU32 = AtomicU32::new(0);
 static ENDED_WORKER: AtomicU32 = AtomicU32::new(0);
 /// The ids of the node's short-lived children. The allocator never waits for this lock.
 static CHILDREN: RwLock<Vec<u32>> = RwLock::new(Vec::new());
+static LIVE: [AtomicUsize; 4] = [const { AtomicUsize::new(0) }; 4]; // TEMP
 static SWEEPS: AtomicU32 = AtomicU32::new(0);
 static IS_TIGHT: AtomicBool = AtomicBool::new(false);
 /// The large blocks that are in use. They count here at once, but as resident only once they are written.
@@ -167,6 +176,9 @@ pub(crate) enum Role {
 pub(crate) fn keep_within(limit_bytes: usize, role: Role) {
     if role == Role::Node && limit_bytes < COMPACT_BELOW_BYTES {
         heap::prefer_compact();
+    }
+    if role == Role::Worker {
+        in_use::start_counting();
     }
     std::thread::Builder::new().name("sweep".into()).spawn(sweep_for_ever).ok();
     if let Ok(statm) = File::open("/proc/self/statm") {

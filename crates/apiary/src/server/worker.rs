@@ -174,7 +174,8 @@ pub fn main(settings: Settings) -> Result<()> {
         let socket = for_tokio(io::stdin().as_fd().try_clone_to_owned()?.into())?;
         let bucket = Bucket::open(&bucket, Env::system())?.urgent();
         let compute = Compute::for_queries(threads, allocator::collect_thread)?;
-        anyhow::Ok(apiary_query::serve_as_worker(socket, node, bucket, compute, config).await?)
+        let in_use = allocator::in_use::bytes;
+        anyhow::Ok(apiary_query::serve_as_worker(socket, node, bucket, compute, config, in_use).await?)
     });
     match retirement {
         Ok(retirement) => {

@@ -12,7 +12,7 @@
 mod base_delay;
 mod meter;
 mod upload;
-mod window;
+pub(crate) mod window;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};

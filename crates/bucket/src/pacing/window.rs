@@ -36,7 +36,7 @@ const MOST_BYTES: f64 = (256 << 20) as f64;
 const FORGOTTEN_AFTER: Duration = Duration::from_secs(3);
 const FORGOTTEN_IF_NEAR_AFTER: Duration = Duration::from_secs(600);
 
-pub(super) fn knob(name: &str) -> f64 { std::env::var(name).map_or(0.0, |it| it.parse().unwrap()) }
+pub(crate) fn knob(name: &str) -> f64 { std::env::var(name).map_or(0.0, |it| it.parse().unwrap()) }
 
 /// The time of one request.
 pub(super) struct Answer {
@@ -58,6 +58,7 @@ pub(super) struct Window {
     last_used: Option<Moment>,
     very_slow_in_a_row: u32,
     slow_in_a_row: u32,
+    halved: Option<Moment>,
     pub(super) is_starting: bool,
     slow_since: Option<Moment>,
 }
@@ -75,6 +76,7 @@ impl Window {
             last_used,
             very_slow_in_a_row,
             slow_in_a_row: 0,
+            halved: None,
             is_starting: false,
             slow_since,
         }
@@ -116,6 +118,16 @@ impl Window {
         let weight = (bytes as f64).min(self.bytes * MOST_WEIGHT);
         self.slow_in_a_row = if took > target { self.slow_in_a_row + 1 } else { 0 };
         self.is_starting &= f64::from(self.slow_in_a_row) < knob("EXIT") && self.bytes < knob("TOP") * self.first_bytes;
+        let quick = (base.as_secs_f64() * knob("QUICK") - took.as_secs_f64()) / base.as_secs_f64();
+        if self.first_bytes > 50e3 && is_window_full && quick > 0.0 && self.bytes < knob("TOP") * self.first_bytes {
+            self.bytes += knob("QGAIN") * quick * bytes as f64;
+        }
+        let is_old = knob("ONCE") > 0.0 && self.halved.is_some_and(|at| now - at < took);
+        if is_old && growth < 0.0 {
+            self.round_trip = (self.round_trip * 7 + took) / 8;
+            self.last_used = Some(now);
+            return;
+        }
         if self.is_starting && is_window_full && growth > 0.0 {
             self.bytes += knob("GAIN") * (growth * knob("STEEP")).min(1.0) * bytes as f64;
         }
@@ -124,6 +136,7 @@ impl Window {
         self.very_slow_in_a_row =
             if took > target + JAM_DELAY { self.very_slow_in_a_row + 1 } else { 0 };
         if self.very_slow_in_a_row == JAM_ANSWERS {
+            self.halved = Some(now);
             (self.bytes, self.very_slow_in_a_row) =
                 ((self.bytes / 2.0).min(self.first_bytes * MOST_SHARES_AFTER_JAM), 0);
         }

@@ -44,13 +44,13 @@ const CACHE_PERCENT: usize = 16;
 /// What the program, a merge and some writes take on a small node. The cache fills whatever else is going
 /// on, so it has no more than a third of the rest.
 const UNCACHED_BYTES: usize = 224 << 20;
-const LEAST_CACHE_BYTES: usize = 8 << 20;
+pub(super) const LEAST_CACHE_BYTES: usize = 8 << 20;
 
 /// The process's size at which its heap is trimmed, operators are made to spill, and a query is
 /// stopped.
 const TRIM_AT_PERCENT: usize = 50;
-const SPILL_AT_PERCENT: usize = 68;
-const STOP_AT_PERCENT: usize = 80;
+pub(super) const SPILL_AT_PERCENT: usize = 68;
+pub(super) const STOP_AT_PERCENT: usize = 80;
 
 /// A query that has declared next to nothing is stopped only if it has computed for this long, and the node has
 /// grown by this much meanwhile. Otherwise it is not the cause, and stopping it would free nothing.
@@ -61,12 +61,6 @@ const SUSPECT_GROWTH_PERCENT: usize = 3;
 const GUILTY_GROWTH_PERCENT: usize = 10;
 /// A block of this size does not fit beside the program and its query's other needs, however idle the node is.
 const HOPELESS_BLOCK_PERCENT: usize = 50;
-/// A worker is fragmented if it holds this much beside its cache, though no query has declared anything.
-const FRAGMENTED: Amount = Amount { percent: 15, least_bytes: 64 << 20 };
-/// An idle worker is replaced for that only if the node is this full, so that a query would soon have to spill.
-const FRAGMENTED_AT_PERCENT: usize = 64;
-/// The worker must have been idle for this long, and so have been trimmed.
-const FRAGMENTED_FOR: Duration = Duration::from_secs(2);
 /// Near the limit, so many queries that began without a grant may go on holding over a hundredth each. What each of a
 /// crowd takes without declaring it adds up faster than stopping one at a time could free it.
 const MOST_IN_CROWD: usize = 8;
@@ -109,6 +103,8 @@ const MAX_WIND_DOWN: Duration = Duration::from_secs(2);
 pub trait Cache: fmt::Debug + Send + Sync {
     fn bytes(&self) -> usize;
     fn clear(&self);
+    /// Lets go of what is beyond `bytes`, and keeps no more from now on.
+    fn set_capacity(&self, bytes: usize);
 }
 
 /// The node's budget for queries.
@@ -132,8 +128,6 @@ pub struct Memory {
     near_limit: AtomicBool,
     /// Whether it has lately been [crowded](Memory::crowds). The allocator can read this without a lock.
     was_crowded: AtomicBool,
-    /// Whether the process was [too large for a query that runs alone](Idle::crowds_a_lone_query) when it was last idle.
-    crowds_a_lone_query: AtomicBool,
     sample: Mutex<Sample>,
 }
 
@@ -147,33 +141,6 @@ struct Sample {
     /// When a query was last seen to run.
     last_used: Moment,
     last_crowded: Option<Moment>,
-}
-
-/// The size of a worker in which no query runs.
-#[derive(Debug)]
-pub(super) struct Idle {
-    pub(super) heap_bytes: usize,
-    pub(super) cached_bytes: usize,
-    pub(super) node_percent: usize,
-}
-
-impl Idle {
-    fn holds_much_beside(&self, cache_bytes: usize, memory: &Memory) -> bool {
-        self.heap_bytes > cache_bytes + memory.bytes(FRAGMENTED.percent).max(FRAGMENTED.least_bytes)
-    }
-
-    /// Whether it leaves too little for any work. The room which the cache has yet to fill is lent to it.
-    pub(super) fn fills_the_node(&self, memory: &Memory) -> bool {
-        self.holds_much_beside(self.cached_bytes.max(memory.cache_bytes()), memory)
-            && self.node_percent >= FRAGMENTED_AT_PERCENT
-    }
-
-    /// Whether a query that used all the grants would be stopped, even with the cache emptied.
-    pub(super) fn crowds_a_lone_query(&self, memory: &Memory) -> bool {
-        self.holds_much_beside(self.cached_bytes, memory)
-            && self.node_percent + GRANTS_PERCENT
-                > STOP_AT_PERCENT + memory.percent(self.cached_bytes)
-    }
 }
 
 impl Memory {
@@ -197,7 +164,6 @@ impl Memory {
             used: Notify::new(),
             near_limit: AtomicBool::new(false),
             was_crowded: AtomicBool::new(false),
-            crowds_a_lone_query: AtomicBool::new(false),
             claimed_by_node: AtomicUsize::new(0),
         }
     }
@@ -220,13 +186,14 @@ impl Memory {
         self.used.notified().await;
     }
 
-    /// Whether a query runs, or did so lately.
-    pub fn is_in_use(&self) -> bool {
-        !self.running().is_empty() || self.idle_for() < 2 * FRAGMENTED_FOR
+    /// For how long no query has run.
+    pub(super) fn idle_for(&self) -> Duration {
+        let is_idle = self.running().is_empty();
+        if is_idle { self.env.since(self.sample.lock().last_used) } else { Duration::ZERO }
     }
 
-    fn idle_for(&self) -> Duration {
-        self.env.since(self.sample.lock().last_used)
+    pub(super) fn runs_a_query_alone(&self) -> bool {
+        self.running().iter().any(|it| it.is_alone() && !it.unwanted.is_cancelled())
     }
 
     /// Whether every query that is wanted has begun so lately that little is lost if it starts again.
@@ -236,38 +203,32 @@ impl Memory {
             .all(|it| it.unwanted.is_cancelled() || self.env.since(it.began) < YOUNG)
     }
 
-    /// Whether this process holds so much beside its cache that a fresh one should take its place. That loses the
-    /// cache and the open tables, so it is put off for as long as the node does not need the room.
-    pub fn is_fragmented(&self) -> bool {
-        let running = self.running();
-        if !running.is_empty() || self.idle_for() <= FRAGMENTED_FOR {
-            return self.crowds_a_lone_query.load(Relaxed)
-                && running.iter().any(|it| it.is_alone());
-        }
-        let idle = Idle {
-            heap_bytes: apiary_table::Resident::of("self").heap_bytes,
-            cached_bytes: self.cache.get().map_or(0, |cache| cache.bytes()),
-            node_percent: self.files.used_percent(),
-        };
-        self.crowds_a_lone_query.store(idle.crowds_a_lone_query(self), Relaxed);
-        let fills_the_node = idle.fills_the_node(self);
-        if fills_the_node {
-            tracing::info!(?idle, "the query worker fills its node while it is idle");
-        }
-        fills_the_node
+    pub(super) fn cached_bytes(&self) -> usize {
+        self.cache.get().map_or(0, |cache| cache.bytes())
     }
 
+    pub(super) fn limit_cache(&self, bytes: usize) {
+        self.cache.get().inspect(|cache| cache.set_capacity(bytes));
+    }
+
+    /// How full the node was at the last sample, apart from the cache.
+    pub(super) fn uncached_percent(&self) -> usize {
+        let cached_percent = self.percent(self.cached_bytes());
+        self.sample.lock().percent.saturating_sub(cached_percent)
+    }
+
+    /// The most that the cache may hold.
     pub fn cache_bytes(&self) -> usize {
         let spare_bytes = self.node_bytes.saturating_sub(UNCACHED_BYTES) / 3;
         self.bytes(CACHE_PERCENT).min(spare_bytes.max(LEAST_CACHE_BYTES))
     }
 
-    fn bytes(&self, percent: usize) -> usize {
+    pub(super) fn bytes(&self, percent: usize) -> usize {
         self.node_bytes / 100 * percent
     }
 
     /// Grants are counted in hundredths of the node's memory. This many hold `bytes`.
-    fn percent(&self, bytes: usize) -> usize {
+    pub(super) fn percent(&self, bytes: usize) -> usize {
         bytes.div_ceil(self.bytes(1).max(1))
     }
 
@@ -327,6 +288,7 @@ impl Memory {
         fast_path: Option<Arc<FastPath>>,
     ) -> Arc<Share> {
         let (granted, may_borrow) = (self.bytes(grant.places()), class == Class::Light);
+        if class != Class::Light { tracing::warn!(?class, "CLASS"); } // TEMP
         let (stopped, fitting) = (CancellationToken::new(), account.fitting());
         let processes = self.files.processes();
         let share = Arc::new(Share {

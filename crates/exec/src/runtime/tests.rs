@@ -459,6 +459,9 @@ async fn a_full_node_empties_its_cache_first_and_never_stops_a_query_that_has_ta
         fn clear(&self) {
             self.0.store(0, SeqCst);
         }
+        fn set_capacity(&self, bytes: usize) {
+            self.0.fetch_min(bytes, SeqCst);
+        }
     }
     // The test's own process is larger than this.
     let config =
@@ -474,21 +477,6 @@ async fn a_full_node_empties_its_cache_first_and_never_stops_a_query_that_has_ta
     assert_eq!((stopped, cache.bytes()), (Some(()), 0));
     runner.env.sleep(Duration::from_millis(600)).await;
     assert!(!idle.share.stopped.is_cancelled());
-}
-
-#[tokio::test]
-async fn a_worker_that_holds_much_is_replaced_only_when_the_node_needs_the_room() {
-    let memory = Memory::new(Env::system(), 640 << 20);
-    let verdicts = |heap_mib: usize, cached_mib: usize, node_percent| {
-        let (heap_bytes, cached_bytes) = (heap_mib << 20, cached_mib << 20);
-        let idle = memory::Idle { heap_bytes, cached_bytes, node_percent };
-        (idle.fills_the_node(&memory), idle.crowds_a_lone_query(&memory))
-    };
-    assert_eq!(verdicts(230, 100, 52), (false, false));
-    assert_eq!(verdicts(230, 10, 52), (false, true));
-    assert_eq!(verdicts(330, 100, 68), (true, true));
-    // A fresh worker would not help, since the other process has the memory.
-    assert_eq!(verdicts(150, 100, 68), (false, false));
 }
 
 #[tokio::test]

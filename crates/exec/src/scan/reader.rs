@@ -204,21 +204,34 @@ impl crate::runtime::Cache for Reader {
     fn clear(&self) {
         Reader::clear(self);
     }
+
+    fn set_capacity(&self, bytes: usize) {
+        let [files, copies, chunks] = parts_of(bytes as u64);
+        self.files.set_capacity(files);
+        self.copies.set_capacity(copies);
+        self.chunks.set_capacity(chunks);
+    }
+}
+
+/// What the files, the copies and the chunks have of a cache of so many `bytes`.
+fn parts_of(bytes: u64) -> [u64; 3] {
+    let half = bytes / 2;
+    [half - half / 4, half / 4, half]
 }
 
 impl Reader {
     /// Requests will run on the runtime that this is called on. A connection belongs to the
     /// runtime that opened it, and one opened on a busy query thread would later stall a heartbeat.
     pub fn new(store: Arc<dyn ObjectStore>, cache_bytes: u64) -> Self {
-        let half = cache_bytes / 2;
+        let [files, copies, half] = parts_of(cache_bytes);
         Self {
             store,
             io: Handle::current(),
             requests: Semaphore::new(MAX_REQUESTS),
             bulk_requests: Semaphore::new(MAX_REQUESTS),
             // The counts are the entries expected, which size the caches' shards and histories.
-            files: Cache::with_weighter((half >> 16) as usize, half - half / 4, BySize),
-            copies: Cache::with_weighter((half >> 18) as usize, half / 4, BySize),
+            files: Cache::with_weighter((half >> 16) as usize, files, BySize),
+            copies: Cache::with_weighter((half >> 18) as usize, copies, BySize),
             lost_copies: Mutex::default(),
             chunks: Cache::with_weighter((half >> 20) as usize, half, BySize),
             disk: None,

@@ -11,7 +11,7 @@ use apiary_bucket::Task;
 use apiary_dialect::time_zone::TimeZone;
 use apiary_exec::error::{Error, ErrorKind, Failure, Result};
 use apiary_exec::runtime::rewrites::Rewrites;
-use apiary_exec::runtime::{Account, Permit};
+use apiary_exec::runtime::{Account, Footprint, Permit};
 use apiary_exec::wire::{Held, Message, Object};
 use apiary_planner::catalog::Catalog;
 use apiary_planner::resources::Resources;
@@ -43,8 +43,8 @@ pub enum Retirement {
     #[error("a thread goes on working for a statement that has ended")]
     StuckThread,
     /// A fresh process has less.
-    #[error("it holds memory that the allocator cannot give back")]
-    Fragmented,
+    #[error("it holds memory that the node needs and cannot get back")]
+    Bloated,
     /// It has seen the bucket emptied or replaced, and may have learnt things from the wrong one.
     #[error("the bucket was away, and is back")]
     BucketIsBack,
@@ -69,15 +69,17 @@ pub(crate) async fn serve(
     socket: impl AsyncRead + AsyncWrite + Send + 'static,
     resources: Resources,
     handlers: Vec<Handler>,
+    heap_in_use: fn() -> usize,
 ) -> Retirement {
     let (server, replies) = Server::new(resources, handlers, false);
     let Resources { bucket, runner, .. } = &server.resources;
+    let mut footprint = Footprint::new(Arc::clone(&runner.memory), heap_in_use);
     let worn_out = async {
         loop {
             runner.memory.until_used().await;
-            while runner.memory.is_in_use() {
+            while footprint.may_change() {
                 bucket.env().sleep(CHECK_INTERVAL).await;
-                if let Some(retirement) = server.retirement() {
+                if let Some(retirement) = server.retirement(&mut footprint) {
                     return retirement;
                 }
             }
@@ -230,14 +232,14 @@ impl Server {
     }
 
     /// Whether this process should end now, for a fresh one to take its place.
-    fn retirement(&self) -> Option<Retirement> {
+    fn retirement(&self, footprint: &mut Footprint) -> Option<Retirement> {
         let runner = &self.resources.runner;
-        let costs_little =
-            Arc::strong_count(&self.open_answers) == 1 && runner.memory.all_are_young();
+        let breaks_no_answer = Arc::strong_count(&self.open_answers) == 1;
+        let costs_little = breaks_no_answer && runner.memory.all_are_young();
         if runner.has_stuck_threads(costs_little) {
             return Some(Retirement::StuckThread);
         }
-        (costs_little && runner.memory.is_fragmented()).then_some(Retirement::Fragmented)
+        (footprint.look(costs_little) && breaks_no_answer).then_some(Retirement::Bloated)
     }
 }
 

@@ -68,7 +68,8 @@ pub(super) async fn run(worker: Worker, tables: Tables, member: Member, jobs: Jo
         if disks.is_empty() {
             continue;
         }
-        is_stocked &= !prefetcher.look_at_tables().await && !prefetcher.has_lost_its_worker().await;
+        is_stocked &= !prefetcher.look_at_tables().await;
+        is_stocked &= !prefetcher.has_lost_its_worker().await;
         while !is_stocked && prefetcher.disks() == disks {
             match prefetcher.stock_some().await {
                 Ok(is_complete) => is_stocked = is_complete,
