@@ -12,7 +12,6 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 
-use crate::pacing::window::knob;
 use crate::{Env, Moment};
 
 /// The share that is turned away is a moving mean of about so many requests.
@@ -21,12 +20,12 @@ const SAMPLES: f64 = 32.0;
 const BEGINS_AT: f64 = 0.3;
 const ENDS_AT: f64 = 0.03;
 /// It also ends when none has been turned away for this long.
-const FORGOTTEN_AFTER: Duration = Duration::from_millis(1_500);
+const FORGOTTEN_AFTER: Duration = Duration::from_secs(3);
 /// Early copies would bring it back at once, so there are none for this much longer.
 const NO_HASTE_FOR: Duration = Duration::from_secs(10);
-/// In requests a second. The rate comes to rest where one in seven is turned away.
+/// In requests a second. The rate comes to rest where one in five is turned away.
 const RISE: f64 = 1.0;
-const FALL: f64 = 6.0;
+const FALL: f64 = 4.0;
 const LEAST_RATE: f64 = 20.0;
 /// After this a request goes all the same, so that an outage is still reported in time.
 const LONGEST_WAIT: Duration = Duration::from_secs(5);
@@ -55,7 +54,13 @@ struct State {
 impl Throttle {
     pub(crate) fn new(env: Env) -> Throttle {
         let now = env.now();
-        let state = State { refused_share: 0.0, last_refused: now, taken: (0.0, now), rate: None, last_throttled: None };
+        let state = State {
+            refused_share: 0.0,
+            last_refused: now,
+            taken: (0.0, now),
+            rate: None,
+            last_throttled: None,
+        };
         Throttle { env, state: Mutex::new(state), queue: tokio::sync::Mutex::new(now) }
     }
 
@@ -70,9 +75,9 @@ impl Throttle {
             state.last_refused = now;
         }
         let rate = match state.rate {
-            None => (state.refused_share > BEGINS_AT + knob("DBEGIN")).then_some(taken),
-            Some(_) if state.refused_share < ENDS_AT + knob("DEND") => None,
-            Some(rate) => Some(if is_refused { rate - FALL - knob("DFALL") } else { rate + RISE + knob("DRISE") }),
+            None => (state.refused_share > BEGINS_AT).then_some(taken),
+            Some(_) if state.refused_share < ENDS_AT => None,
+            Some(rate) => Some(if is_refused { rate - FALL } else { rate + RISE }),
         };
         state.rate = rate.map(|rate| rate.max(LEAST_RATE));
         if is_refused && rate.is_some() {

@@ -307,7 +307,8 @@ impl Bucket {
             _ => Duration::ZERO,
         };
         let may_wait = verb != Verb::Put
-            && (!matches!(self.traffic, Traffic::Ordinary) || self.precedence == Precedence::GivesWay);
+            && (!matches!(self.traffic, Traffic::Ordinary)
+                || self.precedence == Precedence::GivesWay);
         let send = async move {
             let throttle = &shared.backpressure.throttle;
             if may_wait {
@@ -318,7 +319,8 @@ impl Bucket {
                 (verb == Verb::Get && body_bytes == 0).then(|| shared.backpressure.time_read());
             let is_near = shared.pacer.is_near();
             let mut schedule = shared.timings.lock().schedule(verb, body_bytes, is_near);
-            let haste = (is_urgent && !is_near && throttle.allows_haste()).then(|| shared.haste(verb, body_bytes));
+            let haste = (is_urgent && !is_near && throttle.allows_haste())
+                .then(|| shared.haste(verb, body_bytes));
             let (haste, _permit) = haste.flatten().unzip();
             schedule.haste = haste;
             let mut is_first = true;

@@ -90,7 +90,15 @@ fn sweep_for_ever() {
         SWEEPS.fetch_add(1, Relaxed);
         trim();
         heap::trim_c_library();
-        if SWEEPS.load(Relaxed) % 5 == 0 { tracing::warn!("HEAP worker={} res={} file={} live={:?}", WATCH.get().is_some_and(|it| it.role == Role::Worker), Resident::of("self").heap_bytes >> 20, Resident::of("self").file_bytes >> 20, LIVE.each_ref().map(|it| it.load(Relaxed) >> 20)); } // TEMP
+        if SWEEPS.load(Relaxed) % 5 == 0 {
+            tracing::warn!(
+                "HEAP worker={} res={} file={} live={:?}",
+                WATCH.get().is_some_and(|it| it.role == Role::Worker),
+                Resident::of("self").heap_bytes >> 20,
+                Resident::of("self").file_bytes >> 20,
+                LIVE.each_ref().map(|it| it.load(Relaxed) >> 20)
+            );
+        } // TEMP
         pages.count(OTHER_PROCESS.load(Relaxed));
     }
 }
@@ -98,9 +106,23 @@ fn sweep_for_ever() {
 /// Sizes always fit an `isize`: `Layout` promises it.
 #[inline]
 fn account(freed_bytes: usize, taken_bytes: usize) {
-    let class = |b: usize| if b <= 10 << 10 { 0 } else if b <= 84 << 10 { 1 } else if b <= 512 << 10 { 2 } else { 3 }; // TEMP
-    if freed_bytes > 0 { LIVE[class(freed_bytes)].fetch_sub(freed_bytes, Relaxed); } // TEMP
-    if taken_bytes > 0 { LIVE[class(taken_bytes)].fetch_add(taken_bytes, Relaxed); } // TEMP
+    let class = |b: usize| {
+        if b <= 10 << 10 {
+            0
+        } else if b <= 84 << 10 {
+            1
+        } else if b <= 512 << 10 {
+            2
+        } else {
+            3
+        }
+    }; // TEMP
+    if freed_bytes > 0 {
+        LIVE[class(freed_bytes)].fetch_sub(freed_bytes, Relaxed);
+    } // TEMP
+    if taken_bytes > 0 {
+        LIVE[class(taken_bytes)].fetch_add(taken_bytes, Relaxed);
+    } // TEMP
     let growth = taken_bytes as isize - freed_bytes as isize;
     in_use::add(growth);
     if !LIMITED.load(Relaxed) {

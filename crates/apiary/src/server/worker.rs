@@ -175,7 +175,9 @@ pub fn main(settings: Settings) -> Result<()> {
         let bucket = Bucket::open(&bucket, Env::system())?.urgent();
         let compute = Compute::for_queries(threads, allocator::collect_thread)?;
         let in_use = allocator::in_use::bytes;
-        anyhow::Ok(apiary_query::serve_as_worker(socket, node, bucket, compute, config, in_use).await?)
+        anyhow::Ok(
+            apiary_query::serve_as_worker(socket, node, bucket, compute, config, in_use).await?,
+        )
     });
     match retirement {
         Ok(retirement) => {

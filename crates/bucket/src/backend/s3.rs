@@ -417,7 +417,8 @@ mod tests {
             has_key(reply(status, &body), None).await.unwrap_err()
         };
         let (moved, bad) = ("301 Moved Permanently", "400 Bad Request");
-        for (status, code) in [(moved, "PermanentRedirect"), (bad, "AuthorizationHeaderMalformed")] {
+        for (status, code) in [(moved, "PermanentRedirect"), (bad, "AuthorizationHeaderMalformed")]
+        {
             assert!(matches!(error(status, code).await, Error::Misconfigured(_)), "{code}");
         }
         assert!(matches!(error(bad, "ExpiredToken").await, Error::Denied(_)));

@@ -12,7 +12,7 @@
 mod base_delay;
 mod meter;
 mod upload;
-pub(crate) mod window;
+mod window;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -136,13 +136,11 @@ impl Downloads {
         if wanted_bytes <= REQUEST_BYTES {
             window_bytes = window_bytes.max(LEAST_WINDOW_FOR_TINY_READS_BYTES);
         }
-        let small = (window::knob("PIECE") as u64) << 10;
-        let is_small = self.window.is_starting && small > 0;
-        let longest = if is_small { small } else { LONG_PIECE_BYTES }.max(window_bytes / PIECES_PER_WINDOW);
+        let longest = LONG_PIECE_BYTES.max(window_bytes / PIECES_PER_WINDOW);
         let free = window_bytes.saturating_sub(self.bytes_in_flight);
         let has_room =
             self.bytes_in_flight == 0 || free >= wanted_bytes.clamp(REQUEST_BYTES, longest / 2);
-        let bytes = free.clamp(SHORTEST_PIECE_BYTES.min(longest), longest);
+        let bytes = free.clamp(SHORTEST_PIECE_BYTES, longest);
         // A short remainder is not worth a request of its own.
         has_room.then_some(if wanted_bytes < bytes + bytes / 4 { wanted_bytes } else { bytes })
     }
@@ -268,10 +266,9 @@ impl Pacer {
         let took = check.map_or(took, |(_, of_empty_read)| took.min(of_empty_read));
         self.downloads.change(|Downloads { window, bytes_in_flight, .. }| {
             let is_window_full = *bytes_in_flight * 2 >= window.bytes();
-            self.note_answer(
-                window,
-                Answer { bytes: bytes.max(REQUEST_BYTES), took, is_window_full },
-            );
+            let answer = Answer { bytes: bytes.max(REQUEST_BYTES), took, is_window_full };
+            window.open_if_link_is_free(&answer, self.base_delay());
+            self.note_answer(window, answer);
         });
     }
 

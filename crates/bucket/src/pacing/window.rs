@@ -1,12 +1,14 @@
 //! How many bytes of bulk transfers may be on their way, going by how long requests take.
 //!
 //! This is LEDBAT's rule (RFC 6817): the window grows while requests are quicker than a target, and
-//! shrinks while they are slower. Three things differ, because a request's time also has the store's
+//! shrinks while they are slower. Four things differ, because a request's time also has the store's
 //! own share in it, which varies by more than the delay that is to be measured.
 //!
 //! - The [base delay](super::base_delay) is the lowest *median* of late. The quickest request says little of the others.
 //! - A quick answer proves that the queue is short, but a slow one may be bad luck. So a slow one counts
 //!   for little, however slow it is, and only a run of them halves the window.
+//! - An answer that is well below the base delay proves that there is no queue at all. It [opens](Window::open_if_link_is_free)
+//!   the window at once, as TCP's slow start does, or a few megabytes would take seconds on an idle link.
 //! - The target is higher the smaller the window, as in Swift. Boards disagree on the base delay, and the
 //!   one that puts it lowest would otherwise get nothing.
 
@@ -25,6 +27,11 @@ const FULL_GROWTH_AT: Duration = Duration::from_millis(60);
 const MOST_SHRINKING: f64 = 0.25;
 /// One answer speaks for at most this part of a round trip.
 const MOST_WEIGHT: f64 = 0.18;
+/// An answer within this part of the base delay shows a free link. On a rural one, about one in four is.
+const FREE_WITHIN: f64 = 0.8;
+/// It adds up to so many times its bytes, the quicker it is, until the window is this many times its first size.
+const MOST_OPENING: f64 = 6.0;
+const MOST_SHARES_BY_OPENING: f64 = 16.0;
 /// So many answers in a row that are this much over the target show a full queue.
 const JAM_ANSWERS: u32 = 6;
 const JAM_DELAY: Duration = Duration::from_millis(60);
@@ -35,8 +42,6 @@ const MOST_BYTES: f64 = (256 << 20) as f64;
 /// A window that has not been used for this long says nothing of the link any more.
 const FORGOTTEN_AFTER: Duration = Duration::from_secs(3);
 const FORGOTTEN_IF_NEAR_AFTER: Duration = Duration::from_secs(600);
-
-pub(crate) fn knob(name: &str) -> f64 { std::env::var(name).map_or(0.0, |it| it.parse().unwrap()) }
 
 /// The time of one request.
 pub(super) struct Answer {
@@ -57,9 +62,6 @@ pub(super) struct Window {
     round_trip: Duration,
     last_used: Option<Moment>,
     very_slow_in_a_row: u32,
-    slow_in_a_row: u32,
-    halved: Option<Moment>,
-    pub(super) is_starting: bool,
     slow_since: Option<Moment>,
 }
 
@@ -75,9 +77,6 @@ impl Window {
             round_trip,
             last_used,
             very_slow_in_a_row,
-            slow_in_a_row: 0,
-            halved: None,
-            is_starting: false,
             slow_since,
         }
     }
@@ -106,7 +105,15 @@ impl Window {
         };
         let limit = limit + self.time_for(self.first_bytes as u64);
         if self.last_used.replace(now).is_none_or(|used| now - used > limit) {
-            *self = Window { bytes, round_trip, very_slow_in_a_row: 0, slow_in_a_row: 0, is_starting: !is_near && self.first_bytes > 50e3, slow_since: None, ..*self };
+            *self = Window { bytes, round_trip, very_slow_in_a_row: 0, slow_since: None, ..*self };
+        }
+    }
+
+    pub(super) fn open_if_link_is_free(&mut self, answer: &Answer, base: Duration) {
+        let margin = FREE_WITHIN - answer.took.div_duration_f64(base);
+        let is_small = self.bytes < self.first_bytes * MOST_SHARES_BY_OPENING;
+        if answer.is_window_full && is_small && margin > 0.0 {
+            self.bytes += MOST_OPENING * margin * answer.bytes as f64;
         }
     }
 
@@ -116,27 +123,11 @@ impl Window {
         let target = LOWEST_TARGET.max(base + TARGET_DELAY + further);
         let growth = (target.as_secs_f64() - took.as_secs_f64()) / FULL_GROWTH_AT.as_secs_f64();
         let weight = (bytes as f64).min(self.bytes * MOST_WEIGHT);
-        self.slow_in_a_row = if took > target { self.slow_in_a_row + 1 } else { 0 };
-        self.is_starting &= f64::from(self.slow_in_a_row) < knob("EXIT") && self.bytes < knob("TOP") * self.first_bytes;
-        let quick = (base.as_secs_f64() * knob("QUICK") - took.as_secs_f64()) / base.as_secs_f64();
-        if self.first_bytes > 50e3 && is_window_full && quick > 0.0 && self.bytes < knob("TOP") * self.first_bytes {
-            self.bytes += knob("QGAIN") * quick * bytes as f64;
-        }
-        let is_old = knob("ONCE") > 0.0 && self.halved.is_some_and(|at| now - at < took);
-        if is_old && growth < 0.0 {
-            self.round_trip = (self.round_trip * 7 + took) / 8;
-            self.last_used = Some(now);
-            return;
-        }
-        if self.is_starting && is_window_full && growth > 0.0 {
-            self.bytes += knob("GAIN") * (growth * knob("STEEP")).min(1.0) * bytes as f64;
-        }
         self.bytes += growth.clamp(-MOST_SHRINKING, f64::from(is_window_full)) * weight;
 
         self.very_slow_in_a_row =
             if took > target + JAM_DELAY { self.very_slow_in_a_row + 1 } else { 0 };
         if self.very_slow_in_a_row == JAM_ANSWERS {
-            self.halved = Some(now);
             (self.bytes, self.very_slow_in_a_row) =
                 ((self.bytes / 2.0).min(self.first_bytes * MOST_SHARES_AFTER_JAM), 0);
         }

@@ -95,7 +95,8 @@ mod tests {
     async fn a_step_waits_for_a_core_unless_those_that_have_them_do_not_yield() {
         let (runner, start) = (runner(), now());
         let (permit, mut cores) = (light(&runner).await, Cores::new(2));
-        for (set, patience) in [(BACKGROUND, BACKGROUND_PATIENCE), (FOREGROUND, FOREGROUND_PATIENCE)]
+        for (set, patience) in
+            [(BACKGROUND, BACKGROUND_PATIENCE), (FOREGROUND, FOREGROUND_PATIENCE)]
         {
             for _ in 0..2 {
                 assert!(cores.has_room(set, start));

@@ -8,9 +8,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use super::memory::{
-    GRANTS_PERCENT, LEAST_CACHE_BYTES, Memory, SPILL_AT_PERCENT, STOP_AT_PERCENT,
-};
+use super::memory::{GRANTS_PERCENT, LEAST_CACHE_BYTES, Memory, SPILL_AT_PERCENT, STOP_AT_PERCENT};
 
 /// The worker rests once it has been idle for this long, and so has been trimmed.
 const RESTS_AFTER: Duration = Duration::from_secs(2);
@@ -144,7 +142,8 @@ mod tests {
     }
 
     #[tokio::test]
-    async fn a_resting_worker_is_replaced_only_for_waste_that_fills_the_node_beside_the_least_cache() {
+    async fn a_resting_worker_is_replaced_only_for_waste_that_fills_the_node_beside_the_least_cache()
+     {
         let is_replaced = |sizes, node_percent| {
             let (rest, memory) = rest(sizes, node_percent);
             rest.is_beyond_help(&memory)
@@ -161,9 +160,11 @@ mod tests {
         let is_replaced = async |class, sizes, costs_little| {
             let runner = super::super::tests::runner();
             let _permit = runner.admit(class, &Default::default()).await.unwrap();
-            let [heap_bytes, in_use_bytes, cached_bytes] = <[usize; 3]>::map(sizes, |it| runner.memory.bytes(it));
+            let [heap_bytes, in_use_bytes, cached_bytes] =
+                <[usize; 3]>::map(sizes, |it| runner.memory.bytes(it));
             let last_rest = Some(Rest { heap_bytes, in_use_bytes, cached_bytes, node_percent: 52 });
-            Footprint { last_rest, ..Footprint::new(runner.memory.clone(), || 0) }.look(costs_little)
+            Footprint { last_rest, ..Footprint::new(runner.memory.clone(), || 0) }
+                .look(costs_little)
         };
         use super::super::Class::{Alone, Heavy};
         assert!(is_replaced(Alone, [36, 10, 2], true).await);

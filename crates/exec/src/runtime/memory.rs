@@ -288,7 +288,9 @@ impl Memory {
         fast_path: Option<Arc<FastPath>>,
     ) -> Arc<Share> {
         let (granted, may_borrow) = (self.bytes(grant.places()), class == Class::Light);
-        if class != Class::Light { tracing::warn!(?class, "CLASS"); } // TEMP
+        if class != Class::Light {
+            tracing::warn!(?class, "CLASS");
+        } // TEMP
         let (stopped, fitting) = (CancellationToken::new(), account.fitting());
         let processes = self.files.processes();
         let share = Arc::new(Share {
@@ -387,7 +389,9 @@ impl Memory {
     fn crowds(&self, alone: &Share, node_bytes: usize) -> bool {
         let of_node = node_bytes.saturating_sub(alone.first_heap_bytes[1]);
         let undeclared = self.bytes(UNDECLARED_PERCENT) * self.wanted().saturating_sub(1);
-        let others = self.claimed_by_node.load(Relaxed).max(of_node) + self.borrowed.load(Relaxed) + undeclared;
+        let others = self.claimed_by_node.load(Relaxed).max(of_node)
+            + self.borrowed.load(Relaxed)
+            + undeclared;
         others >= self.bytes(CROWDED_PERCENT)
     }
 

@@ -268,7 +268,8 @@ impl Scheduler {
     pub(super) fn relieve_if_hogged(self: &Arc<Self>) {
         for set in SETS {
             let mut ready = self.pool(set).ready.lock();
-            let mut waiting = ready.brief.iter().chain(ready.by_query.iter().flat_map(|it| it.front()));
+            let mut waiting =
+                ready.brief.iter().chain(ready.by_query.iter().flat_map(|it| it.front()));
             let are_long = set == Set::Background
                 && waiting.all(|task| self.is_long(&task.metadata().query.account));
             let patience = if are_long { HOGGED_FOR_LONG_QUERIES } else { HOGGED };
@@ -479,7 +480,11 @@ impl Scheduler {
             let cpu_before = thread_cpu();
             account.task_starts();
             thread.begin_step(Arc::clone(&query), started);
-            CURRENT.set(Some(Slice { scheduler, query: Arc::clone(&query), ends: started + SLICE }));
+            CURRENT.set(Some(Slice {
+                scheduler,
+                query: Arc::clone(&query),
+                ends: started + SLICE,
+            }));
             // This gives the task a fresh budget, as one of the runtime's own would have.
             self.runtime.block_on(async { task.run() });
             drop(CURRENT.take());
@@ -489,7 +494,9 @@ impl Scheduler {
             cpu_nanos.fetch_add(took.as_nanos() as u64, Relaxed);
             self.cpu_nanos.fetch_add(took.as_nanos() as u64, Relaxed);
             account.task_stops(took, cpu);
-            if is_written_off { tracing::warn!(?took, ?cpu, ?set, user = ?account.user(), "WRITTEN OFF step ended"); } // TEMP
+            if is_written_off {
+                tracing::warn!(?took, ?cpu, ?set, user = ?account.user(), "WRITTEN OFF step ended");
+            } // TEMP
             if is_written_off {
                 break;
             }
