@@ -386,7 +386,7 @@ impl Memory {
 
     /// Whether much is held by the work that goes on beside a query that runs `alone`. Not all of the node's own work
     /// is claimed, so it also counts by how far that process's heap has grown, to `node_bytes`.
-    fn crowds(&self, alone: &Share, node_bytes: usize) -> bool {
+    pub(super) fn crowds(&self, alone: &Share, node_bytes: usize) -> bool {
         let of_node = node_bytes.saturating_sub(alone.first_heap_bytes[1]);
         let undeclared = self.bytes(UNDECLARED_PERCENT) * self.wanted().saturating_sub(1);
         let others = self.claimed_by_node.load(Relaxed).max(of_node)

@@ -36,7 +36,7 @@ use super::account::{Account, now, thread_cpu};
 use super::admission::{FAST_PATH_PLACES, User};
 use super::cores::{self, Cores};
 use super::memory::Share;
-use super::threads::Thread;
+use super::threads::{Thread, Waste};
 
 /// How long a task keeps its thread, if it can stop.
 const SLICE: Duration = Duration::from_millis(4);
@@ -299,9 +299,14 @@ impl Scheduler {
         }
     }
 
+    /// That of each thread that is written off.
+    pub(super) fn waste(&self) -> Vec<Waste> {
+        self.all.lock().iter().filter_map(|(thread, ..)| thread.waste()).collect()
+    }
+
     /// Whether the process should end for the sake of threads that are written off.
     pub(super) fn threads_are_stuck(&self, is_eager: bool) -> bool {
-        let stuck = Vec::from_iter(self.all.lock().iter().filter_map(|(it, ..)| it.waste()));
+        let stuck = self.waste();
         stuck.len() >= MOST_STUCK_THREADS
             || stuck.iter().any(|it| it.time > STUCK_AT_MOST)
             || is_eager && stuck.iter().map(|it| it.cpu).sum::<Duration>() > MOST_CPU_IN_VAIN

@@ -1,6 +1,6 @@
 //! How one node's threads and memory are shared out.
 
-use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
 
 use arrow::array::{ArrayRef, Int64Array};
 use datafusion::common::runtime::SpawnedTask;
@@ -499,4 +499,46 @@ async fn a_crowd_loses_its_newest_queries_unless_they_are_small_or_have_sent_row
     assert_eq!(Vec::from_iter(stopped), [8, 11]);
     assert!(shares[8].blame(Error::stopped()).may_fit_alone());
     assert_eq!(shares[8].next_class(), Class::Heavy);
+}
+
+/// Sleeping stands for waiting for a core.
+#[tokio::test]
+async fn a_thread_that_works_for_nobody_is_stuck_only_once_it_has_used_seconds_of_a_processor() {
+    let (runner, tick) = (runner(), Duration::from_millis(20));
+    let (permit, scheduler) = (light(&runner).await, runner.compute.scheduler());
+    let (starved, done) = (Arc::new(AtomicBool::new(false)), Arc::new(AtomicBool::new(false)));
+    let (is_starved, is_done) = (Arc::clone(&starved), Arc::clone(&done));
+    let _planning = permit.run(async move {
+        while !is_done.load(SeqCst) {
+            if is_starved.load(SeqCst) {
+                std::thread::sleep(tick);
+            }
+        }
+        Ok(())
+    });
+    while !permit.account().is_running() {
+        runner.env.sleep(tick).await;
+    }
+    drop(permit);
+    while scheduler.waste().is_empty() {
+        runner.env.sleep(tick).await;
+    }
+    starved.store(true, SeqCst);
+    runner.env.sleep(Duration::from_secs(5)).await;
+    let was_stuck = runner.has_stuck_threads(true);
+    starved.store(false, SeqCst);
+    while !runner.has_stuck_threads(true) {
+        runner.env.sleep(tick).await;
+    }
+    let waste = scheduler.waste().remove(0);
+    done.store(true, SeqCst);
+    assert!(!was_stuck && waste.cpu > Duration::from_secs(4), "{was_stuck}, {waste:?}");
+}
+
+#[tokio::test]
+async fn a_query_is_not_too_large_for_what_was_there_before_it_or_for_what_the_node_has_taken() {
+    let runner = runner();
+    let permit = runner.admit(Class::Alone, &Account::default()).await.unwrap();
+    assert_eq!([9, 11].map(|it| permit.share.is_too_large_at(it * PERCENT, 0)), [false, true]);
+    assert_eq!([4, 6].map(|it| runner.memory.crowds(&permit.share, it * PERCENT)), [false, true]);
 }

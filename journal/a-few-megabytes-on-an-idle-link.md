@@ -1,0 +1,41 @@
+# A few megabytes on an idle link
+
+## The problem
+
+On the whole farm, over a third of the scans' last tasks were fetching a few megabytes at 0.4 to 2 MB/s, while links were 15% full. The link carries 12.5, and 4 MB need about 0.5 s with the first round trip.
+
+We took that for the pacer's floor, and blamed starved processors, whose late answers would look like a queue. **Neither is needed.** On the simulated store, where nothing is starved, a board that is alone in its shed
+fetched 1 MB at 0.8 MB/s and 4 MB at 1.5. The window begins at 96 KiB, which is one request. One answer may move it by 18% at most, and two in five are slow by luck. So it grew by about 5% in a round trip.
+[The first tuning](bulk-transfers-give-way.md) had timed only fetches of 40 MB and more.
+
+## The options
+
+A slow answer may be bad luck, but a quick one cannot be good luck: it has not waited in a queue. All options use that. The switches are in `bd9800d3`.
+
+Each cell is the median time in seconds, over 4 to 40 seeds of the simulated `rural` store behind one modem. After it comes the 95th percentile, in ms, of a look-up on another board.
+
+| | one board, 4 MB | four, 4 MB each | all 17, 1 MB | all 17, 4 MB | all 17, 30 MB |
+| --- | --- | --- | --- | --- | --- |
+| the link's own time | 0.32 | 1.28 | 1.36 | 5.4 | 40.8 |
+| as it was | 2.64 | 3.87, 418 | 2.28, 493 | 7.85, 530 | 48.2, 568 |
+| slow start: an answer under the target adds its size, until four in a row are slow | 1.10 | 2.79, 509 | 2.22, 592 | 8.59, 564 | 48.8, 585 |
+| the same, adding twice its size | 0.82 | 3.32, 471 | 2.79, 719 | 8.00, 657 | 46.4, 587 |
+| that in pieces of 32 KiB, for more answers | 0.71 | 3.33, 533 | 4.41, 780 | 10.4, 753 | 51.4, 574 |
+| no phases: any answer under the base delay adds up to three times its size | 1.11 | 2.44, 423 | 2.02, 516 | 6.92, 589 | 44.5, 704 |
+| **one under 0.8 of it adds up to five times** | 1.15 | 2.28, 453 | 2.13, 537 | 7.34, 578 | 44.5, 633 |
+| that, and a jam halves the window only once in a round trip | 1.15 | 2.28, 469 | 2.13, 537 | 6.93, 579 | 45.0, 598 |
+
+A phase of slow start is the quickest for a board that is alone. But where several start together it overshoots, the windows are halved, and they then crawl as before. The rule without phases
+also reopens a window that has shrunk by bad luck, and has no state. The last row is within the noise of the one above it, so we left it out.
+
+## What it costs
+
+Beside a long cold scan on every board the queue is a little longer. In `a_cold_scan_on_every_board_fills_the_link_and_leaves_look_ups_quick`, the median look-up went from 0.48 s to 0.51-0.57, and its p99 from 0.58-0.81 to 0.73-0.98.
+Without pacing they are 1.07 and 1.19. That scan ends sooner, in 1.09 times the link's time at worst, where it took 1.25. Uploads are as they were.
+
+One test asked that a query which takes the link be quicker than a paced scan on each of three seeds. On one they now tie, at 3.7 s against the link's 3.2, so it asks for a second's gain over the three.
+
+## What is left
+
+- 4 MB still take over twice the 0.5 s. A first window that fitted a lone board would jam a shed in which all start together, and a board cannot know which case it is in before its first answer.
+- The time for which a thread waits for a core still counts as delay. [Fewer busy threads](one-core-for-the-light-question.md) make it shorter, and it was not measured apart.
