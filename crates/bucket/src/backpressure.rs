@@ -26,6 +26,8 @@ const WHILE_THROTTLED: Duration = Duration::from_millis(501);
 const SAMPLES: usize = 15;
 /// An outage looks like a very slow store, but ends at once. So many quick reads in a row say that it has.
 const ALL_CLEAR: usize = 4;
+/// So does the node's word, to a process that has timed no read for this long.
+const STALE_AFTER: Duration = Duration::from_secs(2);
 /// Answers tell of a sudden jam too late, so it is also slow if most of so many have waited that long.
 const FEWEST_UNANSWERED: usize = 5;
 /// How many deferrable reads may be under way when the store is only just slow, and at the worst.
@@ -52,6 +54,7 @@ struct Reads {
     /// How long the latest took to be answered or given up, retries included.
     latest: VecDeque<Duration>,
     median: Duration,
+    last_timed: Option<Moment>,
     /// How slow another process of this node finds the store.
     reported: Duration,
     /// Whether that process is using its half of the room.
@@ -71,6 +74,7 @@ impl Timing<'_> {
         let mut reads = self.backpressure.reads.lock();
         let took = self.backpressure.env.since(reads.unanswered[&self.number]);
         reads.latest.push_front(took);
+        reads.last_timed = Some(self.backpressure.env.now());
         if reads.latest.iter().take(ALL_CLEAR).all(|took| *took < SLOW / 2) {
             reads.latest.clear();
         }
@@ -105,7 +109,14 @@ impl Backpressure {
     }
 
     pub(crate) fn note_reported(&self, slowness: Option<Duration>) {
-        self.reads.lock().reported = slowness.unwrap_or_default();
+        let mut reads = self.reads.lock();
+        reads.reported = slowness.unwrap_or_default();
+        // A query worker makes few reads that are timed, and would remember an outage long after its end.
+        if slowness.is_none() && reads.last_timed.is_some_and(|at| self.env.since(at) > STALE_AFTER)
+        {
+            reads.latest.clear();
+            reads.median = Duration::ZERO;
+        }
     }
 
     pub(crate) fn share_room(&self, is_shared: bool) {

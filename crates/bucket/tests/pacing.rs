@@ -589,3 +589,18 @@ async fn look_ups_clear_soon_after_an_outage() {
     println!("cleared in {:.1?}, after {} GETs", env.since(ended), bucket.usage().gets);
     assert!(env.since(ended) < Duration::from_secs(5));
 }
+
+/// Shuffled rows are read by range, and such reads say nothing of whether the store is slow.
+#[tokio::test(start_paused = true)]
+async fn a_worker_does_not_give_way_for_an_outage_that_its_node_has_seen_end() {
+    let store = SimStore::new(0, Profile { throttled: 1.0, ..Profile::near() });
+    let (env, node, worker) = (store.env(), store.connect().0, store.connect().0);
+    join_all((0..20).map(|_| worker.get("index"))).await;
+    assert!(worker.slowness().is_some());
+    store.set_profile(Profile::near());
+    env.sleep(Duration::from_secs(4)).await;
+    worker.adopt(node.view());
+    let (began, shuffle) = (env.now(), worker.giving_way());
+    try_join_all((0..100).map(|_| shuffle.get_range("rows", 0..300))).await.unwrap();
+    assert!(env.since(began) < Duration::from_millis(100), "{:?}", env.since(began));
+}

@@ -90,15 +90,6 @@ fn sweep_for_ever() {
         SWEEPS.fetch_add(1, Relaxed);
         trim();
         heap::trim_c_library();
-        if SWEEPS.load(Relaxed) % 5 == 0 {
-            tracing::warn!(
-                "HEAP worker={} res={} file={} live={:?}",
-                WATCH.get().is_some_and(|it| it.role == Role::Worker),
-                Resident::of("self").heap_bytes >> 20,
-                Resident::of("self").file_bytes >> 20,
-                LIVE.each_ref().map(|it| it.load(Relaxed) >> 20)
-            );
-        } // TEMP
         pages.count(OTHER_PROCESS.load(Relaxed));
     }
 }
@@ -106,23 +97,6 @@ fn sweep_for_ever() {
 /// Sizes always fit an `isize`: `Layout` promises it.
 #[inline]
 fn account(freed_bytes: usize, taken_bytes: usize) {
-    let class = |b: usize| {
-        if b <= 10 << 10 {
-            0
-        } else if b <= 84 << 10 {
-            1
-        } else if b <= 512 << 10 {
-            2
-        } else {
-            3
-        }
-    }; // TEMP
-    if freed_bytes > 0 {
-        LIVE[class(freed_bytes)].fetch_sub(freed_bytes, Relaxed);
-    } // TEMP
-    if taken_bytes > 0 {
-        LIVE[class(taken_bytes)].fetch_add(taken_bytes, Relaxed);
-    } // TEMP
     let growth = taken_bytes as isize - freed_bytes as isize;
     in_use::add(growth);
     if !LIMITED.load(Relaxed) {
@@ -174,7 +148,6 @@ static OTHER_PROCESS: AtomicU32 = AtomicU32::new(0);
 static ENDED_WORKER: AtomicU32 = AtomicU32::new(0);
 /// The ids of the node's short-lived children. The allocator never waits for this lock.
 static CHILDREN: RwLock<Vec<u32>> = RwLock::new(Vec::new());
-static LIVE: [AtomicUsize; 4] = [const { AtomicUsize::new(0) }; 4]; // TEMP
 static SWEEPS: AtomicU32 = AtomicU32::new(0);
 static IS_TIGHT: AtomicBool = AtomicBool::new(false);
 /// The large blocks that are in use. They count here at once, but as resident only once they are written.

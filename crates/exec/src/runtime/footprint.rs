@@ -70,7 +70,6 @@ impl Footprint {
             cached_bytes: memory.cached_bytes(),
             node_percent: memory.files.percent_used_by(processes),
         };
-        tracing::warn!(?rest, room = rest.room_for_the_cache(memory) >> 20, "IDLE"); // TEMP
         self.last_rest = Some(rest);
         memory.limit_cache(rest.room_for_the_cache(memory));
         let is_beyond_help = rest.is_beyond_help(memory);

@@ -288,9 +288,6 @@ impl Memory {
         fast_path: Option<Arc<FastPath>>,
     ) -> Arc<Share> {
         let (granted, may_borrow) = (self.bytes(grant.places()), class == Class::Light);
-        if class != Class::Light {
-            tracing::warn!(?class, "CLASS");
-        } // TEMP
         let (stopped, fitting) = (CancellationToken::new(), account.fitting());
         let processes = self.files.processes();
         let share = Arc::new(Share {

@@ -500,9 +500,6 @@ impl Scheduler {
             self.cpu_nanos.fetch_add(took.as_nanos() as u64, Relaxed);
             account.task_stops(took, cpu);
             if is_written_off {
-                tracing::warn!(?took, ?cpu, ?set, user = ?account.user(), "WRITTEN OFF step ended");
-            } // TEMP
-            if is_written_off {
                 break;
             }
         }
