@@ -291,15 +291,12 @@ mod tests {
     }
 
     fn open_by(listener: &TcpListener, clock: StoreClock) -> S3 {
-        S3::open_with(builder_for(listener), "bucket", "", clock).unwrap()
-    }
-
-    fn builder_for(listener: &TcpListener) -> AmazonS3Builder {
-        AmazonS3Builder::new()
+        let builder = AmazonS3Builder::new()
             .with_endpoint(format!("http://{}", listener.local_addr().unwrap()))
             .with_allow_http(true)
             .with_access_key_id("key")
-            .with_secret_access_key("secret")
+            .with_secret_access_key("secret");
+        S3::open_with(builder, "bucket", "", clock).unwrap()
     }
 
     /// Whether a store that gives `reply` is taken to have the key, or else what the error is.
@@ -345,17 +342,13 @@ mod tests {
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
         let clock = StoreClock::new(Env::system(), machine_time());
         let store = open_by(&listener, clock.clone());
-        serve_in_turn(listener, replies);
-        (store, clock)
-    }
-
-    fn serve_in_turn(listener: TcpListener, replies: Vec<String>) {
         std::thread::spawn(move || {
             for reply in replies {
                 let (connection, _) = listener.accept().unwrap();
                 std::thread::spawn(move || serve(&connection, &Barrier::new(1), &reply));
             }
         });
+        (store, clock)
     }
 
     /// Whether a read, a write, a claim, a listing and a deletion are each taken to have succeeded.
@@ -426,17 +419,14 @@ mod tests {
     }
 
     #[tokio::test]
-    async fn a_directory_bucket_is_read_in_a_session() {
-        let session = "<CreateSessionResult><Credentials><SessionToken>t</SessionToken>\
-                       <SecretAccessKey>s</SecretAccessKey><AccessKeyId>k</AccessKeyId>\
-                       <Expiration>2099-01-01T00:00:00Z</Expiration></Credentials></CreateSessionResult>";
-        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
-        let builder = builder_for(&listener).with_s3_express(true);
-        let clock = StoreClock::new(Env::system(), machine_time());
-        let store = S3::open_with(builder, "bucket--use1-az4--x-s3", "", clock).unwrap();
-        let replies = [("200 OK", session), ("404 Not Found", NO_SUCH_KEY)];
-        serve_in_turn(listener, replies.map(|(status, body)| reply_with(status, &[], body)).into());
-        assert!(store.get("key", None).await.unwrap().is_none());
+    async fn the_opening_of_a_directory_buckets_session_is_believed_if_it_is_the_stores() {
+        let is_believed = async |body: &str| {
+            let request = http::Request::get("/?session").body(Bytes::new().into()).unwrap();
+            let reply = http::Response::new(Bytes::from(body.to_owned()).into());
+            super::super::replies::Asked::of(&request).check(request.headers(), reply).await.is_ok()
+        };
+        assert!(is_believed("<CreateSessionResult><Credentials/></CreateSessionResult>").await);
+        assert!(!is_believed(PAGE).await);
     }
 
     #[tokio::test]
