@@ -13,6 +13,9 @@ use super::memory::Share;
 /// A step that has lasted this long may go on for minutes, so the others of its set no longer wait for it.
 const FOREGROUND_PATIENCE: Duration = Duration::from_millis(20);
 const BACKGROUND_PATIENCE: Duration = Duration::from_millis(100);
+/// Nobody in the foreground waits for a statement that has had less than this. Its steps seldom yield, and those
+/// behind it would mostly send requests.
+const LIGHT: Duration = Duration::from_millis(250);
 /// The background stands still for as long as it has run, up to this. After that it has what the kernel gives it.
 const LONGEST_STANDSTILL: Duration = Duration::from_secs(2);
 
@@ -47,7 +50,9 @@ impl Cores {
     pub(super) fn has_room(&mut self, is_background: bool, now: Instant) -> bool {
         let patience = if is_background { BACKGROUND_PATIENCE } else { FOREGROUND_PATIENCE };
         let is_awaited = |it: &&Step| {
-            it.is_background == is_background && now.duration_since(it.started) < patience
+            it.is_background == is_background
+                && now.duration_since(it.started) < patience
+                && (is_background || it.query.account.thread_time() > LIGHT)
         };
         let free = self.count.saturating_sub(self.steps.iter().filter(is_awaited).count());
         if !is_background || free == 0 {
@@ -84,7 +89,7 @@ impl Cores {
 #[cfg(test)]
 mod tests {
     use super::super::account::now;
-    use super::super::tests::{light, runner};
+    use super::super::tests::{having_had, light, runner};
     use super::*;
 
     const FOREGROUND: bool = false;
@@ -94,7 +99,8 @@ mod tests {
     #[tokio::test]
     async fn a_step_waits_for_a_core_unless_those_that_have_them_do_not_yield() {
         let (runner, start) = (runner(), now());
-        let (permit, mut cores) = (light(&runner).await, Cores::new(2));
+        let (permit, mut cores) = (having_had(&runner, 2 * LIGHT).await, Cores::new(2));
+        cores.begin(Arc::clone(&light(&runner).await.share), FOREGROUND, start);
         for (set, patience) in
             [(BACKGROUND, BACKGROUND_PATIENCE), (FOREGROUND, FOREGROUND_PATIENCE)]
         {

@@ -47,7 +47,7 @@ where
     }
 }
 
-async fn having_had(runner: &Runner, cpu: Duration) -> Permit {
+pub(super) async fn having_had(runner: &Runner, cpu: Duration) -> Permit {
     let permit = light(runner).await;
     permit.account().task_is_ready();
     permit.account().task_starts();
