@@ -33,6 +33,7 @@ Many figures were taken on a busy machine, and say so. See [where the main job s
 - [Bursts: keeping each prefix under S3's limit](bursts.md)
 - [Relieving a slow store, and getting over the loss of half](a-slow-store.md)
 - [Bulk transfers give way](bulk-transfers-give-way.md), [also to writes](writes-beside-scans.md), and [what makes progress is not started again](progress-is-not-raced.md)
+- [A few megabytes on an idle link](a-few-megabytes-on-an-idle-link.md), and [a store that says "slow down"](a-store-that-says-slow-down.md)
 - [Delays that are not a queue, and tiles that were fetched three times](delays-that-are-not-a-queue.md)
 - [Knowing that a node is cut off, without paying for it all month](health.md)
 - [Not trusting the store's answers](trusting-the-store.md), and [rebuilding the floors without trusting a listing](rebuilding-the-floors.md)
@@ -59,8 +60,8 @@ Many figures were taken on a busy machine, and say so. See [where the main job s
 - [Letting a join's small side restrict its large one](keys-sideways.md)
 - [The cache](the-cache.md)
 - [Keeping a node within its memory](query-memory.md), [the ways past it](past-the-memory-limit.md), and [the allocator](allocator.md)
-- [Running statements in a worker process](query-worker.md), [keeping that worker](keeping-the-worker.md), and [the node's own heap](the-nodes-heap.md)
-- [A light question beside heavy ones, when to spread, and the slow node](light-beside-heavy.md)
+- [Running statements in a worker process](query-worker.md), [keeping that worker](keeping-the-worker.md), [also when it is full or starved](a-full-worker-is-not-a-leaking-one.md), and [the node's own heap](the-nodes-heap.md)
+- [A light question beside heavy ones, when to spread, and the slow node](light-beside-heavy.md), and [on one core](one-core-for-the-light-question.md)
 - [Four small nodes against one large one: windows by time, cold scans, the slow node, spellings](four-nodes-and-one.md)
 
 **The swarm**

@@ -35,6 +35,9 @@ With little allowed, 1.6 times that is still sent. Second attempts do not wait f
 
 On the whole farm, light questions took up to 32 s to clear after a minute's outage. The bucket's own retries are not the cause: twelve simulated look-ups that waited through one had cleared 3.1 s after it, and do so after 3.5 s now.
 
+We did find, by reading, that a query worker could remember an outage for good. Only reads of whole objects are timed, and it makes few. Meanwhile it read a shuffle's ranges two at a time, and sent no copies.
+It now takes its node's word that the store is quick. That may be why two scans had not ended 40 s after the outage, but it is not shown, and nor is the cause of the 32 s.
+
 ## What else S3 does
 
 None of these has been tried on S3 itself, only on replies that we scripted from its documentation.
