@@ -8,7 +8,7 @@
 //! - A quick answer proves that the queue is short, but a slow one may be bad luck. So a slow one counts
 //!   for little, however slow it is, and only a run of them halves the window.
 //! - An answer that is well below the base delay proves that there is no queue at all. It [opens](Window::open_if_link_is_free)
-//!   a new window at once, as TCP's slow start does, or a few megabytes would take seconds on an idle link.
+//!   the window at once, as TCP's slow start does, or a few megabytes would take seconds on an idle link.
 //! - The target is higher the smaller the window, as in Swift. Boards disagree on the base delay, and the
 //!   one that puts it lowest would otherwise get nothing.
 
@@ -32,8 +32,6 @@ const FREE_WITHIN: f64 = 0.8;
 /// It adds up to so many times its bytes, the quicker it is, until the window is this many times its first size.
 const MOST_OPENING: f64 = 6.0;
 const MOST_SHARES_BY_OPENING: f64 = 16.0;
-/// Only a window that began this lately opens so. In a long scan, boards that differ on the base delay would drift apart.
-const OPENS_FOR: Duration = Duration::from_secs(3);
 /// So many answers in a row that are this much over the target show a full queue.
 const JAM_ANSWERS: u32 = 6;
 const JAM_DELAY: Duration = Duration::from_millis(60);
@@ -62,7 +60,6 @@ pub(super) struct Window {
     bytes: f64,
     /// The mean time of the latest requests.
     round_trip: Duration,
-    began: Option<Moment>,
     last_used: Option<Moment>,
     very_slow_in_a_row: u32,
     slow_since: Option<Moment>,
@@ -78,7 +75,6 @@ impl Window {
             least_bytes,
             bytes,
             round_trip,
-            began: None,
             last_used,
             very_slow_in_a_row,
             slow_since,
@@ -110,15 +106,13 @@ impl Window {
         let limit = limit + self.time_for(self.first_bytes as u64);
         if self.last_used.replace(now).is_none_or(|used| now - used > limit) {
             *self = Window { bytes, round_trip, very_slow_in_a_row: 0, slow_since: None, ..*self };
-            self.began = Some(now);
         }
     }
 
-    pub(super) fn open_if_link_is_free(&mut self, answer: &Answer, base: Duration, now: Moment) {
+    pub(super) fn open_if_link_is_free(&mut self, answer: &Answer, base: Duration) {
         let margin = FREE_WITHIN - answer.took.div_duration_f64(base);
         let is_small = self.bytes < self.first_bytes * MOST_SHARES_BY_OPENING;
-        let is_new = self.began.is_some_and(|began| now - began < OPENS_FOR);
-        if answer.is_window_full && is_small && is_new && margin > 0.0 {
+        if answer.is_window_full && is_small && margin > 0.0 {
             self.bytes += MOST_OPENING * margin * answer.bytes as f64;
         }
     }
