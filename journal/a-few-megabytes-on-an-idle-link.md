@@ -28,12 +28,18 @@ Each cell is the median time in seconds, over 4 to 40 seeds of the simulated `ru
 A phase of slow start is the quickest for a board that is alone. But where several start together it overshoots, the windows are halved, and they then crawl as before. The rule without phases
 also reopens a window that has shrunk by bad luck, and has no state. The last row is within the noise of the one above it, so we left it out.
 
+## Why it is not in the product
+
+The row in bold was built, and taken out again by the commit "Leave the download window as it was", which can be reverted. With it `nodes_that_have_their_data_do_not_race_those_that_are_fetching_it` failed:
+a partly cold scan ran 37 attempts for 34 tasks, and fetched 1,407 MB for 1,320. We think that boards which differ on the base delay drift apart, until the slowest are raced.
+Opening only in a window's first 3 s (`e98df740`) gave 35 attempts, and failed a second test of cold scans too, so that guess is not confirmed. Try it again once racing has been redesigned.
+
 ## What it costs
 
 Beside a long cold scan on every board the queue is a little longer. In `a_cold_scan_on_every_board_fills_the_link_and_leaves_look_ups_quick`, the median look-up went from 0.48 s to 0.51-0.57, and its p99 from 0.58-0.81 to 0.73-0.98.
 Without pacing they are 1.07 and 1.19. That scan ends sooner, in 1.09 times the link's time at worst, where it took 1.25. Uploads are as they were.
 
-One test asked that a query which takes the link be quicker than a paced scan on each of three seeds. On one they now tie, at 3.7 s against the link's 3.2, so it asks for a second's gain over the three.
+One test asked that a query which takes the link be quicker than a paced scan on each of three seeds. On one they now tie, at 3.7 s against the link's 3.2, so that commit asked for a second's gain over the three.
 
 ## What is left
 

@@ -267,7 +267,6 @@ impl Pacer {
         self.downloads.change(|Downloads { window, bytes_in_flight, .. }| {
             let is_window_full = *bytes_in_flight * 2 >= window.bytes();
             let answer = Answer { bytes: bytes.max(REQUEST_BYTES), took, is_window_full };
-            window.open_if_link_is_free(&answer, self.base_delay());
             self.note_answer(window, answer);
         });
     }

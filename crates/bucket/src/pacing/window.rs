@@ -1,14 +1,12 @@
 //! How many bytes of bulk transfers may be on their way, going by how long requests take.
 //!
 //! This is LEDBAT's rule (RFC 6817): the window grows while requests are quicker than a target, and
-//! shrinks while they are slower. Four things differ, because a request's time also has the store's
+//! shrinks while they are slower. Three things differ, because a request's time also has the store's
 //! own share in it, which varies by more than the delay that is to be measured.
 //!
 //! - The [base delay](super::base_delay) is the lowest *median* of late. The quickest request says little of the others.
 //! - A quick answer proves that the queue is short, but a slow one may be bad luck. So a slow one counts
 //!   for little, however slow it is, and only a run of them halves the window.
-//! - An answer that is well below the base delay proves that there is no queue at all. It [opens](Window::open_if_link_is_free)
-//!   the window at once, as TCP's slow start does, or a few megabytes would take seconds on an idle link.
 //! - The target is higher the smaller the window, as in Swift. Boards disagree on the base delay, and the
 //!   one that puts it lowest would otherwise get nothing.
 
@@ -27,11 +25,6 @@ const FULL_GROWTH_AT: Duration = Duration::from_millis(60);
 const MOST_SHRINKING: f64 = 0.25;
 /// One answer speaks for at most this part of a round trip.
 const MOST_WEIGHT: f64 = 0.18;
-/// An answer within this part of the base delay shows a free link. On a rural one, about one in four is.
-const FREE_WITHIN: f64 = 0.8;
-/// It adds up to so many times its bytes, the quicker it is, until the window is this many times its first size.
-const MOST_OPENING: f64 = 6.0;
-const MOST_SHARES_BY_OPENING: f64 = 16.0;
 /// So many answers in a row that are this much over the target show a full queue.
 const JAM_ANSWERS: u32 = 6;
 const JAM_DELAY: Duration = Duration::from_millis(60);
@@ -106,14 +99,6 @@ impl Window {
         let limit = limit + self.time_for(self.first_bytes as u64);
         if self.last_used.replace(now).is_none_or(|used| now - used > limit) {
             *self = Window { bytes, round_trip, very_slow_in_a_row: 0, slow_since: None, ..*self };
-        }
-    }
-
-    pub(super) fn open_if_link_is_free(&mut self, answer: &Answer, base: Duration) {
-        let margin = FREE_WITHIN - answer.took.div_duration_f64(base);
-        let is_small = self.bytes < self.first_bytes * MOST_SHARES_BY_OPENING;
-        if answer.is_window_full && is_small && margin > 0.0 {
-            self.bytes += MOST_OPENING * margin * answer.bytes as f64;
         }
     }
 
