@@ -28,7 +28,7 @@ use futures::future::{OptionFuture, Shared};
 use futures::{FutureExt, StreamExt};
 
 use crate::distributed::swarm::{
-    JobWatch, LongQuery, Quarantine, ShortAnswer, Spreading, Swarm, outlasted_if_gone,
+    LongQuery, Quarantine, ShortAnswer, Spreading, Swarm, outlasted_if_gone,
 };
 use crate::packer::{self, Packer};
 use crate::plan::{Anticipate, DiscardSummary, Planned};
@@ -278,8 +278,6 @@ impl Engine {
                 // The snapshots' last check against the ledger is made while the query runs.
                 // `doubts` collects those checks, and no row is returned until they have passed.
                 let doubts = Doubts::default();
-                let swarm = self.swarm.as_ref().filter(|_| is_first);
-                let watch = swarm.and_then(|swarm| swarm.watch_for_job(request));
                 let (has_no_job, no_job) = oneshot::channel();
                 let planned = self.plan(
                     request,
@@ -290,15 +288,14 @@ impl Engine {
                     Some(no_job.shared()),
                 );
                 let id = request.query_id.as_deref();
-                let checked = OptionFuture::from(id.map(|id| self.tables.check_id_for_query(id)));
                 // `Err` is not a failure here. It carries the answer that is already recorded for
                 // this query id, and makes `try_join!` drop the planning.
                 let unless_answered = async {
                     let long = long.filter(|it| !it.has_begun());
                     let unspread = OptionFuture::from(long.map(LongQuery::look));
-                    let (earlier, checked, unspread) =
-                        tokio::join!(self.earlier(request, rewrites), checked, unspread);
-                    match checked.transpose().map_err(Error::from).and(earlier) {
+                    let (earlier, unspread) =
+                        tokio::join!(self.earlier_query(request, rewrites), unspread);
+                    match earlier {
                         Ok(Some(first)) if rewrites.abandoned_jobs() == 0 => {
                             match ShortAnswer::of(&first).await {
                                 Ok(Some(answer)) => Err(answer.give(first).left_future()),
@@ -333,15 +330,15 @@ impl Engine {
                     planned.as_ref().map_or(ReadSnapshot::default(), |(catalog, query)| {
                         catalog.read_snapshot(query.start_time)
                     });
-                let watch = watch.filter(|_| earlier.is_none());
+                let had_job = earlier.is_some() || !is_first;
                 let run = Box::pin(async {
                     let outcome =
                         self.run(request, rewrites, earlier, planned, permit, take_id).await;
                     doubts.settle().await.and(outcome)
                 });
                 let answer = run.await?;
-                let watch = watch.filter(|_| !rewrites.is_posted());
-                self.agree_on_answer(request, rewrites, watch, answer, read_snapshot).await
+                let may_have_job = had_job || rewrites.is_posted();
+                self.agree_on_answer(request, rewrites, may_have_job, answer, read_snapshot).await
             }
             Statement::Write(write) => {
                 let (permit, _working) = match &self.swarm {
@@ -359,7 +356,7 @@ impl Engine {
         &self,
         request: &Request,
         rewrites: &Rewrites,
-        watch: Option<JobWatch>,
+        may_have_job: bool,
         answer: Answer,
         planned: ReadSnapshot,
     ) -> Result<Answer> {
@@ -371,7 +368,7 @@ impl Engine {
                 false => Ok(planned),
             }
         };
-        let settled = swarm.settle(request, watch, answer, read_snapshot);
+        let settled = swarm.settle(request, may_have_job, answer, read_snapshot);
         request.account.time(|profile| &mut profile.swarm, settled).await?.ok_or_else(|| {
             rewrites.abandon_versions();
             Error::outlasted("this id has been answered with other versions".into())
@@ -524,6 +521,22 @@ impl Engine {
             build: self.tables.member().build(),
         };
         Ok((catalog, permit.call(plan).await?))
+    }
+
+    /// The job of a query's id. A query takes its id before it becomes a job, so one read tells that most ids have
+    /// neither a job nor a write. If the store has lost that record, the job is still found before any row leaves.
+    async fn earlier_query(
+        &self,
+        request: &Request,
+        rewrites: &Rewrites,
+    ) -> Result<Option<Handle>> {
+        self.swarm.iter().for_each(|swarm| swarm.jobs.anticipate());
+        match &request.query_id {
+            Some(id) if self.tables.check_id_for_query(id).await? => {
+                self.earlier(request, rewrites).await
+            }
+            _ => Ok(None),
+        }
     }
 
     pub(crate) async fn earlier(

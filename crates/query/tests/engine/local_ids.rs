@@ -1,13 +1,14 @@
 //! A query with an id that runs on its own node, on a distant store.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::time::Duration;
 
 use apiary_bucket::Verb;
 use apiary_bucket::sim::Profile;
 use apiary_query::Spreading;
 use futures::future::try_join_all;
+use parking_lot::Mutex;
 use tokio::sync::Notify;
 
 use crate::{Node, store};
@@ -27,32 +28,43 @@ async fn spreader_and_loner(round_trip: Duration) -> (Node, Node) {
     (spreader, loner)
 }
 
+/// A store that is slow must not be asked more for that.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn its_rows_do_not_wait_for_a_request_that_is_sent_once_they_are_ready() {
-    let (_spreader, loner) = spreader_and_loner(Duration::from_millis(400)).await;
-    // The whole look, which asks for the job's copy too, is answered only when the query arrives.
-    let has_read_floor = AtomicBool::new(false);
-    loner.link.hold_back(move |_, key| {
-        has_read_floor.fetch_or(key.starts_with("floors/t/"), SeqCst);
-        has_read_floor.load(SeqCst) && key.starts_with("jobs/") && !key.ends_with("/job")
+async fn its_id_is_looked_for_under_three_keys_and_its_job_only_once_the_rows_are_read() {
+    let (_spreader, loner) = spreader_and_loner(Duration::from_millis(600)).await;
+    let reads = Arc::<Mutex<Vec<String>>>::default();
+    let noted = Arc::clone(&reads);
+    loner.link.hold_back(move |verb, key| {
+        let is_of_id = key.starts_with("jobs/") || key.starts_with("statements/");
+        if verb == Verb::Get && (is_of_id || key.contains("/data/")) {
+            noted.lock().push(key.to_owned());
+        }
+        false
     });
     assert_eq!(loner.ask_as("q", SQL).await.unwrap(), [["5"]]);
+    let mut reads = reads.lock().clone();
+    // Work that lasts listens for a cancel.
+    reads.retain(|key| !key.ends_with("/note") && !key.ends_with("/end"));
+    let last_rows = reads.iter().rposition(|key| key.contains("/data/"));
+    assert!(reads.iter().position(|key| key.ends_with("/job")) > last_rows, "{reads:?}");
+    reads.retain(|key| !key.contains("/data/"));
+    assert!(BTreeSet::from_iter(&reads).len() <= 3, "{reads:?}");
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn it_gives_the_answer_of_a_job_that_came_after_its_early_looks() {
+async fn it_gives_the_answer_of_a_job_that_came_while_it_read_its_rows() {
     let (spreader, loner) = spreader_and_loner(Duration::from_millis(100)).await;
-    let (looked, mut looks) = (Arc::new(Notify::new()), 0);
-    let notify = Arc::clone(&looked);
-    loner.link.hold_back(move |verb, key| {
-        looks += usize::from(verb == Verb::Get && key.ends_with("/job"));
-        if looks == 8 {
+    let reading = Arc::new(Notify::new());
+    let notify = Arc::clone(&reading);
+    loner.link.hold_back(move |_, key| {
+        let is_of_rows = key.contains("/data/");
+        if is_of_rows {
             notify.notify_one();
         }
-        key.contains("/data/")
+        is_of_rows
     });
     let spread = async {
-        looked.notified().await;
+        reading.notified().await;
         loner.store.set_profile(Profile::default());
         spreader.run(&["INSERT INTO t VALUES (3)"]).await;
         let answer = spreader.ask_as("q", SQL).await;

@@ -368,9 +368,9 @@ impl Jobs {
         view.map(|view| self.handle(view, statement).map(Handle::joined)).transpose()
     }
 
-    /// Whether the bucket has a job of this build with this id. That takes one request.
+    /// Whether the bucket has a job of this build with this id. That takes one read, which does not give way.
     pub async fn is_posted(&self, id: &str) -> Result<bool, Error> {
-        Ok(self.worker.bucket().has(&self.worker.key_of(id).job()).await?)
+        Ok(self.worker.member.bucket().urgent().has(&self.worker.key_of(id).job()).await?)
     }
 
     /// The plan of the job that another build in the roster has made of this id and statement, if any.

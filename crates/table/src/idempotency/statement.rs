@@ -309,14 +309,14 @@ impl Tables {
         table.ack_of(key.for_table(name, state.first_id())?).await
     }
 
-    /// Fails if a write has this id.
-    pub async fn check_id_for_query(&self, query_id: &str) -> Result<()> {
+    /// Whether a query may have [taken](Tables::take_id_for_query) this id. Fails if a write has it.
+    pub async fn check_id_for_query(&self, query_id: &str) -> Result<bool> {
         let slot = slot_of(IdempotencyKey::for_statement(query_id, "").key.name);
         let object = self.member().bucket().urgent().get(&slot).await?;
-        object.map_or(Ok(()), |object| check_is_not_of_write(&slot, &object.bytes))
+        object.map_or(Ok(false), |it| check_is_not_of_write(&slot, &it.bytes).map(|()| true))
     }
 
-    /// The same, and otherwise keeps the id from every write.
+    /// Keeps this id from every write. Fails if one has it.
     pub async fn take_id_for_query(&self, query_id: &str) -> Result<()> {
         // No write has the empty text.
         let (bucket, key) =

@@ -24,7 +24,7 @@ use futures::{StreamExt, stream};
 use serde::{Deserialize, Serialize};
 
 use super::kept::LongAnswer;
-use super::{JobWatch, Order, Swarm};
+use super::{Order, Swarm};
 use crate::request::{Answer, Request};
 
 /// The most that an answer may take as an Arrow stream, to be kept in the slot.
@@ -79,12 +79,17 @@ impl Swarm {
     pub(crate) async fn settle(
         &self,
         request: &Request,
-        watch: Option<JobWatch>,
+        may_have_job: bool,
         ours: Answer,
         read_snapshot: impl Future<Output = Result<ReadSnapshot>>,
     ) -> Result<Option<Answer>> {
         // An attempt that stayed on this node looks too: the job of an earlier one may have landed since.
-        let Some(first) = self.look_for_job(request, watch).await? else { return Ok(Some(ours)) };
+        if let Some(id) = request.query_id.as_ref().filter(|_| !may_have_job)
+            && !self.jobs.is_posted(id).await?
+        {
+            return Ok(Some(ours));
+        }
+        let Some(first) = self.earlier(request).await? else { return Ok(Some(ours)) };
         let is_of_first = Order::decode(&first.plan())?.versions == ours.versions;
         let read_snapshot = if is_of_first { None } else { Some(read_snapshot.await?) };
         let (ours, rows) = copy_if_short(ours).await;

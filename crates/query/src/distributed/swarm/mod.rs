@@ -7,7 +7,6 @@
 //! the same rows of the same versions.
 
 mod answered;
-mod job_watch;
 mod kept;
 mod last_step;
 mod long_query;
@@ -37,7 +36,6 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::Semaphore;
 
 pub(crate) use self::answered::ShortAnswer;
-pub(crate) use self::job_watch::JobWatch;
 pub(crate) use self::long_query::LongQuery;
 pub use self::quarantine::{Quarantine, run_quarantined};
 use self::staging::Candidate;
