@@ -16,3 +16,4 @@ mod scheduling;
 mod shuffles;
 mod stragglers;
 mod swarm;
+mod uneven;

@@ -1,0 +1,412 @@
+//! Three people scan, one scan after another, on a farm whose boards are uneven or have all restarted. Run with
+//! `--nocapture` for the figures. `APIARY_TEST_SHEDS=40` gives the farm's size.
+//!
+//! As in a query, each tile has two holders and is dealt to the one that has less to do, pieces of the live tail have
+//! none, and a board's processor goes to whatever has had the least of it.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+use std::time::Duration;
+
+use apiary_bucket::sim::{Link, Profile, SimStore, Site};
+use apiary_bucket::{Bucket, Moment, Watched};
+use apiary_swarm::jobs::{
+    Activity, Assignment, Fault, Input, Jobs, Kind, Plan, Runner, Spec, Stage, TaskId,
+};
+use apiary_swarm::{Build, Member, MemberConfig, Node};
+use async_trait::async_trait;
+use bytes::Bytes;
+use futures::future::{join_all, try_join_all};
+use parking_lot::Mutex;
+
+use crate::swarm::{Sum, secs};
+
+const TILES_PER_BOARD: usize = 8;
+const TILE_BYTES: u64 = 2_000_000;
+const TAIL_PIECE_BYTES: u64 = 300_000;
+/// On an average board. A task thus takes about a second of its processor.
+const TILE_TIME: Duration = Duration::from_millis(110);
+const TIME_TO_BEGIN: Duration = Duration::from_millis(100);
+const SLICE: Duration = Duration::from_millis(50);
+const ROWS_BYTES: usize = 4_000;
+const RELAYS: usize = 40;
+
+#[derive(Clone, Copy)]
+struct Tile {
+    number: u64,
+    /// The boards that have it on their cards.
+    holders: Option<[usize; 2]>,
+    time: Duration,
+}
+
+/// One scan's plan, and what has become of it.
+struct Deal {
+    /// The node of each board that was in the roster.
+    nodes: BTreeMap<usize, u64>,
+    /// For each task, its board and its tiles.
+    tasks: Vec<(usize, Vec<Tile>)>,
+    ends: Mutex<BTreeMap<usize, Moment>>,
+}
+
+#[derive(Default)]
+struct Shared {
+    deals: Mutex<Vec<Arc<Deal>>>,
+    /// The processor time that all boards have spent, at an average board's speed.
+    work: Mutex<Duration>,
+    tiles_fetched: AtomicU32,
+}
+
+struct Board {
+    number: usize,
+    bucket: Bucket,
+    /// How long its work takes, in percent.
+    slowness: Arc<AtomicU32>,
+    /// What wants the processor: how much each has had, and a number to tell equals apart.
+    queue: Watched<BTreeSet<(Duration, u64)>>,
+    shared: Arc<Shared>,
+}
+
+struct Queued<'a>(&'a Board, (Duration, u64));
+
+impl Drop for Queued<'_> {
+    fn drop(&mut self) {
+        self.0.queue.change(|queue| queue.remove(&self.1));
+    }
+}
+
+impl Board {
+    async fn compute(&self, account: &Mutex<Duration>, mut left: Duration) {
+        while !left.is_zero() {
+            let (place, slice) =
+                ((*account.lock(), self.bucket.env().random_u64()), left.min(SLICE));
+            self.queue.change(|queue| queue.insert(place));
+            let _queued = Queued(self, place);
+            self.queue.until(|queue| (queue.first() == Some(&place)).then_some(())).await;
+            self.bucket.env().sleep(slice * self.slowness.load(Relaxed) / 100).await;
+            *account.lock() += slice;
+            *self.shared.work.lock() += slice;
+            left -= slice;
+        }
+    }
+}
+
+struct Scanner(Arc<Board>);
+
+impl Runner for Scanner {
+    fn open(&self, plan: Bytes) -> Result<Arc<dyn Plan>, String> {
+        let deal = self.0.shared.deals.lock()[add([&plan]) as usize].clone();
+        let (for_tasks, for_parts, activity) = Default::default();
+        Ok(Arc::new(Scan { board: self.0.clone(), deal, for_tasks, for_parts, activity }))
+    }
+}
+
+struct Scan {
+    board: Arc<Board>,
+    deal: Arc<Deal>,
+    for_tasks: Mutex<Duration>,
+    for_parts: Mutex<Duration>,
+    activity: Mutex<Activity>,
+}
+
+/// A result is the sum of the numbers of its tiles, and how many objects its rows are in.
+fn result(sum: u64, objects: usize) -> Bytes {
+    [&sum.to_le_bytes()[..], &vec![0; objects]].concat().into()
+}
+
+fn add<'a>(results: impl IntoIterator<Item = &'a Bytes>) -> u64 {
+    results.into_iter().map(|it| u64::from_le_bytes(*it.first_chunk().unwrap())).sum()
+}
+
+impl Scan {
+    fn other_holder(&self, task: TaskId, tile: &Tile) -> Option<u64> {
+        let other = tile.holders?.into_iter().find(|&it| it != self.deal.tasks[task.index].0)?;
+        self.deal.nodes.get(&other).copied()
+    }
+
+    fn note_end(&self, task: TaskId) {
+        self.deal.ends.lock().entry(task.index).or_insert(self.board.bucket.env().now());
+    }
+
+    async fn scan(&self, work: Assignment) -> apiary_bucket::Result<Bytes> {
+        let (Assignment { task, part, inputs, output_prefix, .. }, board) = (work, &self.board);
+        let account = if part.is_some() { &self.for_parts } else { &self.for_tasks };
+        board.compute(account, TIME_TO_BEGIN).await;
+        if task.stage > 0 {
+            let objects = inputs[&0].iter().flat_map(|it| &it[8..]);
+            try_join_all(objects.map(|_| board.bucket.get_range("data", 0..ROWS_BYTES as u64)))
+                .await?;
+            board.compute(account, TIME_TO_BEGIN).await;
+            return Ok(result(add(&inputs[&0]), 0));
+        }
+        let is_wanted =
+            |tile: &&Tile| part.is_none_or(|it| it.node == self.other_holder(task, tile));
+        let mut sum = 0;
+        for tile in self.deal.tasks[task.index].1.iter().filter(is_wanted) {
+            let bytes = tile.holders.map_or(TAIL_PIECE_BYTES, |_| TILE_BYTES);
+            if tile.holders.is_none_or(|holders| !holders.contains(&board.number)) {
+                board.shared.tiles_fetched.fetch_add(tile.holders.is_some().into(), Relaxed);
+                board.bucket.bulk().get_range("data", 0..bytes).await?;
+                self.activity.lock().transferred_bytes += bytes;
+            }
+            board.compute(account, tile.time).await;
+            self.activity.lock().read_bytes += bytes;
+            sum += tile.number;
+        }
+        board.bucket.put(&format!("{output_prefix}/0"), vec![0; ROWS_BYTES].into()).await?;
+        if part.is_none() {
+            self.note_end(task);
+        }
+        Ok(result(sum, 1))
+    }
+}
+
+#[async_trait]
+impl Plan for Scan {
+    async fn run(&self, assignment: Assignment) -> Result<Bytes, Fault> {
+        self.scan(assignment).await.map_err(|error| Fault::Transient(error.to_string()))
+    }
+
+    fn cached_bytes(&self, task: TaskId) -> u64 {
+        TILES_PER_BOARD as u64 * TILE_BYTES * u64::from(task.stage == 0)
+    }
+
+    async fn parts(&self, task: TaskId) -> Vec<Option<u64>> {
+        let tiles = self.deal.tasks[task.index].1.iter().filter(|_| task.stage == 0);
+        BTreeSet::from_iter(tiles.map(|tile| self.other_holder(task, tile))).into_iter().collect()
+    }
+
+    fn may_be_asked(&self, node: u64) -> bool {
+        self.deal.nodes.values().any(|&it| it == node)
+    }
+
+    fn combine(&self, whole: &Assignment, results: &[Bytes]) -> Result<Bytes, Fault> {
+        self.note_end(whole.task);
+        Ok(result(add(results), results.len()))
+    }
+
+    async fn activity(&self) -> Option<Activity> {
+        Some(Activity {
+            cpu: *self.for_tasks.lock() + *self.for_parts.lock(),
+            ..*self.activity.lock()
+        })
+    }
+}
+
+/// The times of one scan, from its posting.
+#[derive(Clone, Copy)]
+struct Times {
+    half: f64,
+    nine_tenths: f64,
+    last: f64,
+    wait: f64,
+}
+
+struct Outcome {
+    scans: Vec<Times>,
+    /// The processor time that was spent, for each second that the scans needed.
+    work: f64,
+    tiles_fetched: u32,
+}
+
+impl Outcome {
+    fn percentile(&self, percent: usize, of: fn(&Times) -> f64) -> f64 {
+        let mut all = Vec::from_iter(self.scans.iter().map(of));
+        all.sort_by(f64::total_cmp);
+        all[(all.len() * percent).div_ceil(100) - 1]
+    }
+
+    fn wait(&self) -> f64 {
+        self.scans.iter().map(|it| it.wait).sum::<f64>() / self.scans.len() as f64
+    }
+
+    /// From the 90% mark to the last task, in nine scans of ten.
+    fn tail(&self) -> f64 {
+        self.percentile(90, |it| it.last - it.nine_tenths)
+    }
+}
+
+struct Farm {
+    store: SimStore,
+    sites: Vec<Site>,
+    tiles: Vec<Tile>,
+    slowness: Vec<Arc<AtomicU32>>,
+    nodes: Vec<(Jobs, Member, Link)>,
+    shared: Arc<Shared>,
+}
+
+impl Farm {
+    async fn start() -> Farm {
+        let setting = |name, usual| std::env::var(name).map_or(usual, |it| it.parse().unwrap());
+        let (sheds, seed) = (setting("APIARY_TEST_SHEDS", 20), setting("APIARY_TEST_SEED", 1));
+        let (store, boards) = (SimStore::new(seed as u64, Profile::rural()), 35 * sheds / 2);
+        store.connect().0.put("data", vec![0; TILE_BYTES as usize].into()).await.unwrap();
+        let draw = |below: usize| store.env().random_u64() as usize % below;
+        let tile = |number: usize| {
+            let first = draw(boards);
+            let second =
+                std::iter::repeat_with(|| draw(boards)).find(|it| it % sheds != first % sheds);
+            let holders = (number < boards * TILES_PER_BOARD).then(|| [first, second.unwrap()]);
+            let percent = holders.map_or(20, |_| 60 + draw(81) as u32);
+            Tile { number: number as u64 + 1, holders, time: TILE_TIME * percent / 100 }
+        };
+        let tiles = (0..boards * TILES_PER_BOARD + boards / 4).map(tile).collect();
+        let slowness = (0..boards).map(|_| Arc::new((80 + draw(41) as u32).into())).collect();
+        let sites = (0..sheds).map(|_| Site::new(100.0, 15.0, secs(0.25))).collect();
+        let (nodes, shared) = Default::default();
+        let mut farm = Farm { store, sites, tiles, slowness, nodes, shared };
+        farm.boot().await;
+        farm.store.env().sleep(secs(200.0)).await;
+        farm
+    }
+
+    /// Starts every board, with the card that it has always had.
+    async fn boot(&mut self) {
+        self.nodes.drain(..).for_each(|(.., link)| link.cut());
+        for (number, slowness) in self.slowness.iter().cloned().enumerate() {
+            let ((bucket, link), shed) = (self.store.connect(), number % self.sites.len());
+            link.join(&self.sites[shed]);
+            let config = MemberConfig { site: format!("shed-{shed}"), heartbeat: None };
+            let disk = Some(number as u32);
+            let member = Member::join_with(bucket.clone(), config, Build::default(), disk);
+            let (queue, shared) = (Watched::default(), self.shared.clone());
+            let board = Scanner(Arc::new(Board { number, bucket, slowness, queue, shared }));
+            let runners = BTreeMap::from([(Kind::Query, Arc::new(board) as _)]);
+            self.nodes.push((Jobs::start(member.clone(), 2, runners), member, link));
+        }
+        join_all(self.nodes.iter().map(|(_, member, _)| member.joined())).await;
+    }
+
+    /// One shed in twenty, and one board in twenty, fall to a quarter of their speed.
+    fn slow_down(&self) {
+        for (number, slowness) in self.slowness.iter().enumerate() {
+            if number % self.sites.len() % 20 == 7 || self.store.env().random_fraction() < 0.05 {
+                slowness.store(slowness.load(Relaxed) * 4, Relaxed);
+            }
+        }
+    }
+
+    async fn plan(&self, (jobs, member, _): &(Jobs, Member, Link)) -> (Spec, Arc<Deal>) {
+        let (env, worker_set) = (self.store.env(), jobs.worker_set().await.unwrap());
+        let lagging = BTreeSet::<apiary_swarm::NodeId>::new();
+        let on_board = |node: &Node| (node.disk.unwrap() as usize, node.id);
+        let present = BTreeMap::from_iter(worker_set.iter().map(on_board));
+        let roster = member.roster();
+        let nodes = roster.nodes().iter().map(on_board).chain(present.clone());
+        let nodes = BTreeMap::from_iter(nodes.map(|(board, id)| (board, id.as_u64())));
+        let weight = |board: usize| if lagging.contains(&present[&board]) { 4 } else { 1 };
+
+        let (boards, mut loads) =
+            (Vec::from_iter(present.keys().copied()), vec![Duration::ZERO; self.nodes.len()]);
+        let mut readers = vec![None; self.tiles.len()];
+        for _pass in 0..4 {
+            for (tile, reader) in self.tiles.iter().zip(&mut readers) {
+                reader.inspect(|&board: &usize| loads[board] -= tile.time);
+                let holders =
+                    tile.holders.into_iter().flatten().filter(|it| present.contains_key(it));
+                let best = holders.min_by_key(|&it| (loads[it] + tile.time) * weight(it));
+                let any = boards[tile.number as usize * 7 % boards.len()];
+                loads[*reader.insert(best.unwrap_or(any))] += tile.time;
+            }
+        }
+        let mut tasks = BTreeMap::<usize, Vec<Tile>>::new();
+        for (tile, reader) in self.tiles.iter().zip(readers) {
+            tasks.entry(reader.unwrap()).or_default().push(*tile);
+        }
+        // Tasks are in the order of their disks, which has nothing to do with sheds.
+        let mut tasks = Vec::from_iter(tasks);
+        tasks.sort_by_key(|(board, _)| (*board as u32).wrapping_mul(0x9e37_79b9));
+        let node_of = |(board, _): &(usize, Vec<Tile>)| Some(nodes[board]);
+        let size = tasks.len().div_ceil(RELAYS);
+        let relays = tasks.iter().cycle().skip(env.random_u64() as usize % tasks.len());
+        let relays = relays.filter(|it| weight(it.0) == 1).take(tasks.len().div_ceil(size));
+        let inputs = vec![Input::Grouped { stage: 0, size }];
+        let stages = vec![
+            Stage { affinities: tasks.iter().map(node_of).collect(), inputs: vec![] },
+            Stage { affinities: relays.map(node_of).collect(), inputs },
+        ];
+        let (deal, mut deals) =
+            (Arc::new(Deal { nodes, tasks, ends: Mutex::default() }), self.shared.deals.lock());
+        let plan = result(deals.len() as u64, 0);
+        deals.push(deal.clone());
+        (Spec { stages, plan, ..Sum::of(1, 0.0).spec(Kind::Query) }, deal)
+    }
+
+    /// Asks any board, and checks that the answer has every tile once.
+    async fn scan(&self) -> Times {
+        let env = self.store.env();
+        env.sleep(env.jitter(secs(1.5))).await;
+        let node = &self.nodes[env.random_u64() as usize % self.nodes.len()];
+        let (spec, deal) = self.plan(node).await;
+        let (posted, tiles) = (env.now(), self.tiles.len() as u64);
+        let results = node.0.submit_unnamed(spec).await.unwrap().wait().await.unwrap();
+        assert_eq!(add(&results[&1]), tiles * (tiles + 1) / 2);
+        let mut ends = Vec::from_iter(deal.ends.lock().values().map(|&at| at - posted));
+        ends.sort();
+        let [half, nine_tenths, last] =
+            [50, 90, 100].map(|it| ends[(ends.len() - 1) * it / 100].as_secs_f64());
+        Times { half, nine_tenths, last, wait: env.since(posted).as_secs_f64() }
+    }
+
+    /// So many `people` each ask for so many `scans` in turn.
+    async fn ask(&self, name: &str, people: usize, scans: usize) -> Outcome {
+        let usage = self.store.usage();
+        *self.shared.work.lock() = Duration::ZERO;
+        let person = async |_| {
+            let mut times = Vec::new();
+            for _ in 0..scans {
+                times.push(self.scan().await);
+            }
+            times
+        };
+        let scans = join_all((0..people).map(person)).await.concat();
+        let needed = self.tiles.iter().map(|it| it.time).sum::<Duration>()
+            + TIME_TO_BEGIN * (self.nodes.len() + 2 * RELAYS) as u32;
+        let (after, count) = (self.store.usage(), scans.len() as u64);
+        let work = self.shared.work.lock().div_duration_f64(needed * count as u32);
+        let it = Outcome { scans, work, tiles_fetched: self.shared.tiles_fetched.swap(0, Relaxed) };
+        println!(
+            "{name}, {count} scans: half {:.1}, 90% {:.1}, last {:.1} s; tail {:.1} s in nine of ten; wait {:.1} s, \
+             at most {:.1}; {} GETs and {} PUTs each; work {work:.2}; {} tiles fetched",
+            it.percentile(50, |it| it.half),
+            it.percentile(50, |it| it.nine_tenths),
+            it.percentile(50, |it| it.last),
+            it.tail(),
+            it.wait(),
+            it.percentile(100, |it| it.wait),
+            (after.gets - usage.gets) / count,
+            (after.puts - usage.puts) / count,
+            it.tiles_fetched,
+        );
+        it
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn slow_boards_hold_up_no_scan() {
+    let farm = Farm::start().await;
+    farm.ask("waking", 3, 1).await;
+    let even = farm.ask("even", 3, 5).await;
+    farm.slow_down();
+    let first = farm.ask("the first to meet slow boards", 3, 1).await;
+    let uneven = farm.ask("uneven", 3, 15).await;
+    assert!(even.tail() < 3.0 && uneven.tail() < 3.0);
+    assert!(uneven.wait() < even.wait() * 1.3 && first.wait() < even.wait() * 2.0);
+    assert!(even.work < 1.05 && uneven.work < 1.1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_farm_that_is_merely_busy_does_little_twice() {
+    let busy = Farm::start().await.ask("busy", 12, 2).await;
+    assert!(busy.work < 1.05);
+}
+
+#[tokio::test(start_paused = true)]
+async fn boards_that_restart_with_their_cards_scan_at_once_from_those() {
+    let mut farm = Farm::start().await;
+    let usual = farm.ask("before a power cut", 1, 2).await;
+    farm.boot().await;
+    let after = farm.ask("after it", 1, 2).await;
+    assert!(farm.nodes[0].1.roster().alive().count() > farm.nodes.len() * 3 / 2);
+    assert!(after.wait() < usual.wait() * 2.0 && after.tiles_fetched == 0);
+}
