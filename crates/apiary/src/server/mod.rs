@@ -243,6 +243,7 @@ async fn live(options: &Options, build: Build) -> Result<Ending> {
     };
     let (node, _worker) = assemble(bucket, settings, options, build, spill_dir.as_ref())?;
     let node = Arc::new(node);
+    let _renumbering = spill_dir.as_ref().map(|dir| dir.follow_renumbering(&node.member));
     let _describing = host::describe(&node.member, options, scheme, address);
     let alerts =
         (!options.no_upkeep).then(|| alerts::start(node.tables.clone(), node.engine.clone()));

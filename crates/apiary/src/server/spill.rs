@@ -5,9 +5,11 @@ use std::io;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use apiary_bucket::Env;
+use apiary_bucket::{Env, Task};
+use apiary_swarm::Member;
 
 pub(super) const STALL_LIMIT: Duration = Duration::from_secs(5);
+const ID_FILE: &str = "id";
 
 /// An empty directory that is this process's own until it ends. Nodes may share a `--cache-dir`, so
 /// a lock tells what a killed one left behind from what a live one is using.
@@ -52,11 +54,26 @@ fn first_free(root: &Path, new_id: u32) -> io::Result<SpillDir> {
             Err(TryLockError::Error(error)) => return Err(error),
         }
     }
+
+    /// Records the cache's new id, if `member` finds that another node has a copy of this directory.
+    pub(super) fn follow_renumbering(&self, member: &Member) -> Task<()> {
+        let (member, mut id, file) = (member.clone(), self.cache_id, self.cache_path.join(ID_FILE));
+        let env = member.bucket().env().clone();
+        env.clone().spawn(async move {
+            loop {
+                id = member.until_disk_is_renumbered(id).await;
+                let file = file.clone();
+                if let Err(error) = env.compute(move || fs::write(file, id.to_string())).await {
+                    tracing::warn!("cannot record the new id of the cache: {error}");
+                }
+            }
+        })
+    }
 }
 
 /// The id of the cache at `path`, which becomes `new_id` if it has none that can be read.
 fn keep_id(path: &Path, new_id: u32) -> u32 {
-    let file = path.join("id");
+    let file = path.join(ID_FILE);
     fs::read_to_string(&file).ok().and_then(|id| id.parse().ok()).unwrap_or_else(|| {
         fs::create_dir_all(path).and_then(|()| fs::write(file, new_id.to_string())).ok();
         new_id

@@ -7,10 +7,10 @@
 //! then dealt among the tasks that are sent to it.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use apiary_exec::scan::{Piece, SLOWNESS_WITHOUT_A_DISK, ScanFile};
-use apiary_swarm::{Node, Roster};
+use apiary_swarm::{Node, NodeId, Roster};
 use serde::{Deserialize, Serialize};
 use twox_hash::XxHash64;
 
@@ -34,7 +34,12 @@ pub struct Home {
     pub site: u32,
     /// Its share of the tiles is one in this many of a full one.
     pub slowness: u8,
+    /// Whether it has been slow of late, and so leaves most of its tiles to their other holders.
+    pub is_eased: bool,
 }
+
+/// An eased node reads one in this many of its usual share.
+const EASED_ONE_IN: u64 = 4;
 
 /// A card that is only this slow keeps its tiles, and leaves more of them to their other holders. It is found slow
 /// in the midst of scans, which would have to download every tile that moved.
@@ -52,9 +57,14 @@ impl Home {
         if self.slowness <= SLOWNESS_THAT_MOVES_NOTHING { 1 } else { self.slowness }
     }
 
+    /// It reads one in this many of a full share of a scan.
+    pub(super) fn reads_one_in(self) -> u64 {
+        u64::from(self.slowness) * if self.is_eased { EASED_ONE_IN } else { 1 }
+    }
+
     #[cfg(test)]
     pub(super) fn numbered(number: u64) -> Home {
-        Home { cache: number, node: number, site: 0, slowness: 1 }
+        Home { cache: number, node: number, site: 0, slowness: 1, is_eased: false }
     }
 }
 
@@ -67,6 +77,7 @@ impl From<&Node> for Home {
             slowness: node
                 .disk
                 .map_or(SLOWNESS_WITHOUT_A_DISK, |_| node.slowness.unwrap_or(1).max(1)),
+            is_eased: false,
         }
     }
 }
@@ -99,6 +110,13 @@ impl Homes {
             }
         }
         homes
+    }
+
+    /// The same, with these nodes eased. That moves no tile to another card.
+    pub(super) fn easing(mut self, eased: &BTreeSet<NodeId>) -> Homes {
+        let eased = BTreeSet::from_iter(eased.iter().map(|node| node.as_u64()));
+        self.present.iter_mut().for_each(|home| home.is_eased = eased.contains(&home.node));
+        self
     }
 
     pub(super) fn all(&self) -> Vec<Home> {

@@ -162,11 +162,11 @@ impl StagedPlan {
     }
 
     /// The [`Home::node`] for each task of `stage`: the one that is likeliest to have its files cached,
-    /// or else one that has scanned. Those are awake, and know from their own output what is coming.
+    /// or else one that has scanned, and is not slow. Those are awake, and know from their own output what is coming.
     pub fn affinities(&self, stage: usize) -> Vec<Option<u64>> {
         let Stage { tasks, homes, .. } = &self.stages[stage];
         let scanners = self.stages[..stage].iter().flat_map(|earlier| &earlier.homes);
-        let mut scanners: Vec<_> = scanners.filter(|_| *tasks > 1).collect();
+        let mut scanners: Vec<_> = scanners.filter(|home| *tasks > 1 && !home.is_eased).collect();
         scanners.sort_unstable_by_key(|home| (home.node ^ self.id, *home));
         scanners.dedup();
         let scanners = homes::site_by_site(scanners.into_iter().copied());

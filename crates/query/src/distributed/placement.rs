@@ -47,7 +47,7 @@ pub(super) fn readers(units: &[Unit], present: &[Home], away: &[Home]) -> Vec<Op
     for (unit, choice) in units.iter().zip(&choices) {
         choice.iter().take(1).for_each(|&at| loads[at] += unit.rows);
     }
-    let time = |at: usize, rows: u64| rows * u64::from(present[at].slowness);
+    let time = |at: usize, rows: u64| rows * present[at].reads_one_in();
     for _ in 0..MOST_PASSES {
         let mut has_moved = false;
         for (unit, choice) in units.iter().zip(&mut choices) {
@@ -161,6 +161,20 @@ mod tests {
         let loads = loads(&readers(&tiles(4_000), &homes, &[]));
         let percent = |at: usize| 100 * loads[&homes[at]] / loads[&homes[2]];
         assert!((45..55).contains(&percent(0)) && (4..8).contains(&percent(1)), "{loads:?}");
+    }
+
+    #[test]
+    fn an_eased_node_reads_a_quarter_and_no_tile_leaves_its_cards() {
+        let (homes, tiles) = (farm(4, 20), tiles(4_000));
+        let mut eased = homes.clone();
+        eased[0].is_eased = true;
+        let readers = readers(&tiles, &eased, &[]);
+        let is_held = |(tile, reader): (&Unit, &Option<Home>)| {
+            holders(tile.name, &homes).any(|at| Some(eased[at]) == *reader)
+        };
+        assert!(tiles.iter().zip(&readers).all(is_held));
+        let loads = loads(&readers);
+        assert!((22..28).contains(&(100 * loads[&eased[0]] / loads[&eased[1]])), "{loads:?}");
     }
 
     #[test]

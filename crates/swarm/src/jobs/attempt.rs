@@ -26,7 +26,7 @@ use super::task::{
 use super::task_permits::TaskPermit;
 use super::view::View;
 use super::worker::{Worker, back_off};
-use super::{Assignment, Failure, Fault, Results, TaskId, Usage, parts};
+use super::{Assignment, Failure, Fault, Results, TaskId, Usage, laggards, parts};
 use crate::{Hold, Lease, LeaseLost, NodeId, Urgency};
 
 /// How often a long attempt checks whether another has beaten it.
@@ -57,10 +57,20 @@ impl PendingHold {
     }
 }
 
+/// How an attempt is to be made.
+pub(super) enum Means {
+    /// On this node, unless it has taken the task over and finds help.
+    Whole(TaskPermit),
+    /// By the holders of these parts. That takes little of this node.
+    Parts(Vec<Option<u64>>),
+}
+
 pub(super) struct Run {
     pub(super) worker: Arc<Worker>,
     pub(super) view: Arc<View>,
     pub(super) task: TaskId,
+    /// The id by which the job knows this node.
+    pub(super) name: NodeId,
     /// Kept to the very end, when every write has been settled.
     pub(super) stake: PendingHold,
     pub(super) job_dropped: CancellationToken,
@@ -68,15 +78,14 @@ pub(super) struct Run {
 
 impl Run {
     /// Gives way if `claim` is refused.
-    pub(super) async fn attempt(self, claim: Change, inputs: Results, mut task_permit: TaskPermit) {
+    pub(super) async fn attempt(self, claim: Change, inputs: Results, mut means: Means) {
         let mut cursor = self.view.cursor(self.task);
         if self.stake.lease.is_lost() || self.claim(&mut cursor, claim).await.is_err() {
             return;
         }
         let (started, used) = (self.worker.env().now(), self.view.plan.usage());
-        let report =
-            self.unless_interrupted(self.work(inputs, &cursor.state, &mut task_permit)).await;
-        drop(task_permit);
+        let report = self.unless_interrupted(self.work(inputs, &cursor.state, &mut means)).await;
+        drop(means);
         self.log_if_slow(self.worker.env().since(started), used, report.as_ref());
         match report {
             Some(Change::Publish(ending)) => self.publish(&mut cursor, ending).await,
@@ -92,7 +101,7 @@ impl Run {
             return;
         }
         let (job, task) = (&self.view.job, self.task);
-        let is_own = job.placement.owner(task) == Some(self.node());
+        let is_own = job.placement.owner(task) == Some(self.name);
         let has_finished = matches!(report, Some(Change::Publish(_)));
         let usage = self.view.plan.usage().since(used_before, took);
         tracing::info!(job = job.id(), %task, ?took, is_own, has_finished, ?usage, "a slow task");
@@ -121,26 +130,29 @@ impl Run {
     }
 
     /// Runs the task, which this node has `claimed`, and says what to write in its chain.
-    async fn work(&self, inputs: Results, claimed: &State, task_permit: &mut TaskPermit) -> Change {
+    async fn work(&self, inputs: Results, claimed: &State, means: &mut Means) -> Change {
         let (env, task) = (self.worker.env(), self.task);
         let assignment = Assignment::new(&self.view, task, None, inputs);
         // Holders that are not fenced may be dead or only slow. That calls for care, and no verdict.
         let deaths = claimed.deaths();
         let rivals = claimed.holders().filter(|it| *it != self.node()).count();
         let is_suspect = deaths + rivals >= DEATHS_BEFORE_QUARANTINE;
-        if is_suspect && let Err(lost) = self.secure(task_permit).await {
+        if is_suspect && let Err(lost) = self.secure(means).await {
             return Change::HandBack(lost.to_string());
         }
         let (started, for_others) = (env.now(), self.view.plan.time_for_others());
         let used_before = self.view.plan.usage();
         // A task's own node has it a second time if its card has stalled, and then needs the others' help too.
         let owner = self.view.job.placement.owner(task);
-        let run = match is_suspect {
-            false if claimed.attempts.len() > 1 || owner != Some(self.node()) => {
-                parts::run(&self.view, self.node(), assignment).boxed()
+        let run = match means {
+            _ if is_suspect => self.view.plan.run_in_quarantine(assignment),
+            Means::Parts(holders) => {
+                parts::run(&self.view, self.name, assignment, holders.clone()).boxed()
             }
-            false => self.view.plan.run(assignment),
-            true => self.view.plan.run_in_quarantine(assignment),
+            Means::Whole(_) if claimed.attempts.len() > 1 || owner != Some(self.name) => {
+                parts::run_if_worthwhile(&self.view, self.name, assignment).boxed()
+            }
+            Means::Whole(_) => self.view.plan.run(assignment),
         };
         match AssertUnwindSafe(run).catch_unwind().await {
             Ok(Ok(result)) => {
@@ -152,6 +164,7 @@ impl Run {
                     for_others_ms: for_others.as_millis() as u64,
                     ended_ms: self.view.job.age_ms(&self.view.bucket),
                     usage: self.view.plan.usage().since(used_before, took),
+                    laggards: laggards::met_by(&self.view, task),
                 }))
             }
             Ok(Err(Fault::Job { code, message })) => {
@@ -184,8 +197,9 @@ impl Run {
         member.roster().alive_of(member.build()).count()
     }
 
-    /// Waits until the lease names the task. If that is slow, other tasks may have the `task_permit` meanwhile.
-    async fn secure(&self, task_permit: &mut TaskPermit) -> Result<(), LeaseLost> {
+    /// Waits until the lease names the task. If that is slow, other tasks may have its task permit meanwhile.
+    async fn secure(&self, means: &mut Means) -> Result<(), LeaseLost> {
+        let Means::Whole(task_permit) = means else { return self.stake.secured().await };
         match self.worker.env().timeout(KEEP_IDLE_TASK_PERMIT_FOR, self.stake.secured()).await {
             Some(secured) => secured,
             None => task_permit.vacate_for(self.stake.secured()).await,

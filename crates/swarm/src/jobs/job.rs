@@ -305,6 +305,16 @@ impl Job {
         self.inputs.iter().flatten().any(|input| input.stage() == stage)
     }
 
+    /// Whether the tasks of `stage` each read a group of an earlier one's.
+    pub(super) fn is_relay(&self, stage: usize) -> bool {
+        self.inputs[stage].iter().any(|input| matches!(input, Input::Grouped { .. }))
+    }
+
+    /// Whether `stage` is such an earlier one.
+    pub(super) fn is_relayed(&self, stage: usize) -> bool {
+        self.inputs.iter().flatten().any(|&it| it.stage() == stage && it != Input::Whole(stage))
+    }
+
     /// About how many nodes read all of `stage`, those that stand by included.
     pub(super) fn whole_readers(&self, stage: usize) -> usize {
         (self.tasks_after(stage) * NAMED).min(self.placement.nodes())

@@ -10,14 +10,15 @@
 //!
 //! - In a large swarm a job concerns only a [`participant_set`] of nodes, as large as it has work for.
 //! - [`placement`] names three nodes for each task. The first runs it as soon as its inputs exist.
+//! - Whoever waits for some tasks [`race`]s those that are [`late`] beside the rest, in [`parts`], at the nodes that have
+//!   their data.
 //! - The others stand by ([`work`]). They take the task if it stays unclaimed, race it if it is slow,
 //!   and look out for the death of its [`holders`]. As a job ages, further nodes adopt its tasks.
 //!   Their waits come from one [`budget`].
-//!   One that takes a task over asks the nodes that have its data for [`parts`] of it.
 //! - Nobody announces that a stage is over. A node reads the chains of the tasks whose output it
 //!   needs ([`view`]), so its requests depend on its share of the work, not on the size of the swarm.
 //!   Where many need the same stage whole, one reads it for all ([`manifest`]).
-//! - [`task_permits`] shares a node out among jobs, and one that holds a job up is rested ([`worker_set`]).
+//! - [`task_permits`] shares a node out among jobs, and one that holds a job up is given less ([`worker_set`]).
 //!
 //! A job belongs to the [build](crate::Build) that made it. Nodes of other builds honour its pins, fence
 //! its holders, report on it and delete it, but never open its plan.
@@ -37,7 +38,9 @@ pub(crate) mod garbage;
 mod holders;
 mod job;
 mod keys;
+mod laggards;
 mod last_step;
+mod late;
 mod local;
 mod long_statement;
 mod manifest;
@@ -46,6 +49,7 @@ mod parts;
 mod placement;
 mod polling;
 mod progress;
+mod race;
 mod reports;
 mod survey;
 mod task;
@@ -75,7 +79,7 @@ use self::participant_set::ParticipantSet;
 use self::view::View;
 use self::worker::Worker;
 use crate::membership::fence::Fencer;
-use crate::{Member, Node};
+use crate::{Member, Node, NodeId};
 
 pub use self::budget::PROMISE;
 pub use self::garbage::pins;
@@ -302,8 +306,12 @@ impl Jobs {
 
     /// What [`Jobs::worker_set`] would be if nothing had changed since it was last read.
     pub fn last_known_worker_set(&self) -> Vec<Node> {
-        let member = &self.worker.member;
-        self.worker.worker_set.among(&member.roster(), member.build())
+        self.worker.worker_set.among(&self.worker.member, &BTreeSet::new())
+    }
+
+    /// Those of that set that have been slow of late, and should leave most of their data to its other holders.
+    pub fn eased(&self) -> BTreeSet<NodeId> {
+        self.worker.worker_set.under(laggards::Remedy::Ease, &self.worker.member)
     }
 
     /// Says that [`Jobs::worker_set`] may be called in a moment.
@@ -332,7 +340,8 @@ impl Jobs {
         let (id, statement) = (id.to_owned(), spec.statement.clone());
         let born = worker.member.floors().recent().await?.next;
         let (roster, build) = (member.roster(), member.build());
-        let mut worker_set = worker.worker_set.among(&roster, build);
+        let named = spec.stages.iter().flat_map(|stage| stage.affinities.iter().flatten().copied());
+        let mut worker_set = worker.worker_set.among(&member, &named.collect());
         let on_call = ParticipantSet::on_call(&roster, build);
         let participant_set = ParticipantSet::for_job(&spec.stages, &worker_set).min(on_call);
         // Its client keeps this node awake, on call or not.

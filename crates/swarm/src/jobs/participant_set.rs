@@ -60,11 +60,10 @@ impl ParticipantSet {
             return ParticipantSet::EVERYBODY;
         }
         let mut order: Vec<_> = roster.alive_of(build).map(ParticipantSet::of).collect();
-        if order.len() <= count {
-            ParticipantSet::EVERYBODY
-        } else {
-            *order.select_nth_unstable(count - 1).1
-        }
+        // A board that has restarted may have several ids.
+        order.sort_unstable();
+        order.dedup();
+        if order.len() <= count { ParticipantSet::EVERYBODY } else { order[count - 1] }
     }
 
     pub(super) fn holds(self, node: &Node) -> bool {

@@ -1,17 +1,17 @@
-//! Sharing a task that has been taken over among the nodes that have its data.
+//! Sharing a task that is late, or has been taken over, among the nodes that have its data.
 //!
-//! A task's data is cached at its own node, and a second time, in *parts*, at several others. A stand-by has
+//! A task's data is cached at its own node, and a second time, in *parts*, at several others. Any other node has
 //! little or none of it, and would take longer to fetch it than the rest of the job takes. So it asks each of those
 //! nodes for the result of its part, and publishes them as one.
 //!
-//! The stand-by has claimed the task and publishes as ever, so the chain alone decides what counts. Requests and
-//! results are hints: a part whose result does not come is run by the stand-by itself.
+//! The node that asks has claimed the task and publishes as ever, so the chain alone decides what counts. Requests and
+//! results are hints: a part whose result does not come is run by the node that asked.
 //!
-//! A node whose card has stalled fetches its part from the store. Fetching that again would only take from the links,
-//! so a part is left to a node that [reports progress](super::reports), and the stand-by reports while it waits.
+//! That takes from the links. So unless a part is small, it is left for as long as somebody who has it
+//! [reports progress](super::reports): its holder, or a node that still runs the whole task. The node that asked
+//! reports while it waits.
 
 use std::collections::BTreeSet;
-use std::time::Duration;
 
 use apiary_bucket::{Chain, Claim, Slot};
 use bytes::Bytes;
@@ -19,23 +19,14 @@ use futures::future::{OptionFuture, try_join_all};
 use futures::{FutureExt, StreamExt, stream};
 use serde::{Deserialize, Serialize};
 
-use super::reports::time_to_fetch;
+use super::late::TIMINGS;
+use super::reports::{Doing, time_to_fetch};
 use super::task::Output;
 use super::view::{Pace, View};
 use super::worker::back_off;
 use super::{Assignment, Fault, TaskId};
 use crate::NodeId;
 
-/// Most jobs are over sooner than this, and no task is taken for lost before.
-const LISTEN_AFTER: Duration = Duration::from_secs(3);
-/// A node looks for requests ten times in the time that the job has taken, within these bounds.
-const LOOKS_PER_AGE: u32 = 10;
-const LOOK_EVERY: (Duration, Duration) = (Duration::from_secs(1), Duration::from_secs(3));
-const POLL_RESULT_EVERY: Duration = Duration::from_millis(300);
-/// About how long it takes to ask for a part and get it. A task that can be fetched sooner is.
-const TIME_TO_ASK: Duration = Duration::from_secs(2);
-/// The longest that a part is left to a node that shows no progress, before the stand-by fetches it as well.
-const LONGEST_PATIENCE: Duration = Duration::from_secs(6);
 /// Parts take no task permit: two stand-bys that held all of theirs would wait for each other.
 const PARTS_AT_ONCE: usize = 4;
 
@@ -58,56 +49,79 @@ fn requests_to(view: &View, node: u64) -> Chain<Request> {
     Chain::new(view.bucket.clone(), view.job.key().part_requests(view.job.nonce, node))
 }
 
-/// Does `assignment` at `node`, whose card cannot, with the help of those that have its data.
-pub(super) async fn run(view: &View, node: NodeId, assignment: Assignment) -> Result<Bytes, Fault> {
-    if time_to_fetch(view, assignment.task, false) > TIME_TO_ASK {
-        return match in_parts(view, node, &assignment).await {
-            Some(outcome) => outcome,
-            None => view.plan.run(assignment).await,
-        };
+/// Does `whole` at the node of this `name`, which has taken it over, in parts if that is quicker.
+pub(super) async fn run_if_worthwhile(
+    view: &View,
+    name: NodeId,
+    whole: Assignment,
+) -> Result<Bytes, Fault> {
+    if time_to_fetch(view, whole.task, false) > TIMINGS.cheap_task {
+        let holders = view.plan.parts(whole.task).await;
+        if holders.iter().flatten().any(|&holder| holder != name.as_u64()) {
+            return run(view, name, whole, holders).await;
+        }
     }
-    let if_that_is_slow = async {
-        view.bucket.env().sleep(LISTEN_AFTER).await;
-        in_parts(view, node, &assignment).await
-    };
-    tokio::select! {
-        biased;
-        outcome = view.plan.run(assignment.clone()) => outcome,
-        Some(Ok(result)) = if_that_is_slow => Ok(result),
-    }
+    view.plan.run(whole).await
 }
 
-/// `None` if no other node could help.
-async fn in_parts(view: &View, node: NodeId, whole: &Assignment) -> Option<Result<Bytes, Fault>> {
-    let (task, env) = (whole.task, view.bucket.env());
-    let parts = view.plan.parts(task).await;
-    let other = |holder: Option<u64>| holder.filter(|&it| it != node.as_u64());
-    parts.iter().find_map(|&holder| other(holder))?;
+/// Does `whole` at the node of this `name`, with the help of the `holders` of its parts.
+pub(super) async fn run(
+    view: &View,
+    name: NodeId,
+    whole: Assignment,
+    holders: Vec<Option<u64>>,
+) -> Result<Bytes, Fault> {
+    let (task, inputs, count) = (whole.task, &whole.inputs, holders.len() as u32);
     let _in_parts = view.reports.run_in_parts();
-    let patience = time_to_fetch(view, task, false).min(LONGEST_PATIENCE);
     // Each part that is fetched here may yet come from its node, so they are fetched one at a time.
     let fetching = &tokio::sync::Mutex::new(());
-    let results = parts.into_iter().enumerate().map(|(number, holder)| async move {
+    let results = holders.into_iter().enumerate().map(|(number, holder)| async move {
         let part = Part { number, node: holder };
-        let here = || view.plan.run(Assignment::new(view, task, Some(part), whole.inputs.clone()));
-        let Some(other) = other(holder) else { return here().await };
+        let here = || view.plan.run(Assignment::new(view, task, Some(part), inputs.clone()));
+        if holder == Some(name.as_u64()) {
+            return here().await;
+        }
         let in_the_end = async {
-            let awaited = view.reports.await_part();
-            env.sleep(patience).await;
-            let moving = view.reports.while_working(view, NodeId::from_u64(other));
-            env.timeout(time_to_fetch(view, task, true), moving).await;
-            drop(awaited);
+            until_worth_fetching(view, name, task, holder, count).await;
             let _turn = fetching.lock().await;
             here().await
         };
+        let asked = holder.map(|holder| ask(view, holder, Request { task, part }));
         tokio::select! {
             biased;
-            result = ask(view, other, Request { task, part }) => Ok(result),
+            Some(result) = OptionFuture::from(asked) => Ok(result),
             outcome = in_the_end => outcome,
         }
     });
-    let results = try_join_all(Vec::from_iter(results)).await;
-    Some(results.and_then(|results| view.plan.combine(whole, &results)))
+    view.plan.combine(&whole, &try_join_all(Vec::from_iter(results)).await?)
+}
+
+/// Leaves one of so many `parts` of `task` to its `holder`, and to the others who are running the task.
+async fn until_worth_fetching(
+    view: &View,
+    name: NodeId,
+    task: TaskId,
+    holder: Option<u64>,
+    parts: u32,
+) {
+    let (env, _awaited) = (view.bucket.env(), view.reports.await_part());
+    let [alone, in_a_crowd] = [false, true].map(|it| time_to_fetch(view, task, it));
+    if holder.is_some() {
+        env.sleep(TIMINGS.time_to_ask + alone / parts).await;
+    }
+    if alone / parts <= TIMINGS.cheap_part {
+        return;
+    }
+    let holder = holder.map(NodeId::from_u64);
+    if let Some(holder) = holder {
+        env.timeout(in_a_crowd, view.reports.while_doing(view, holder, Doing::Anything)).await;
+    }
+    // A part that nobody else holds must be fetched for the race to be won, unless its owner is fetching it too.
+    let doing = if holder.is_some() { Doing::Anything } else { Doing::Transfers };
+    let rival = view.state(task).running_names().find(|&it| it != name);
+    if let Some(rival) = rival {
+        env.timeout(in_a_crowd / parts, view.reports.while_doing(view, rival, doing)).await;
+    }
 }
 
 /// Resolves only if `node` answers.
@@ -120,21 +134,25 @@ async fn ask(view: &View, node: u64, request: Request) -> Bytes {
             Ok(Claim::Lost(_)) | Err(_) => slot = slot.next(),
         }
     }
-    let key = view.job.key().part(view.job.nonce, request.task, request.part.number);
+    let (key, asked) =
+        (view.job.key().part(view.job.nonce, request.task, request.part.number), env.now());
+    env.sleep(TIMINGS.look_every.0).await;
     loop {
-        env.sleep(POLL_RESULT_EVERY.max(view.bucket.slow_poll())).await;
+        let pause = TIMINGS.poll_part_every.max(env.since(asked) / TIMINGS.looks_per_age);
+        let next = env.now() + pause.min(TIMINGS.look_every.1).max(view.bucket.slow_poll());
         if let Ok(Some(Output { result, .. })) = view.bucket.get_hint(&key).await {
             return result;
         }
+        env.sleep_until(next).await;
     }
 }
 
-/// Does the parts that `node` is asked for, until this is dropped.
-pub(super) async fn serve<Never>(view: &View, node: NodeId) -> Never {
-    if view.plan.may_be_asked(node.as_u64()) {
-        let (requests, env) = (&requests_to(view, node.as_u64()), view.bucket.env());
-        let started = env.now();
-        env.sleep(LISTEN_AFTER).await;
+/// Does the parts that the node of this `name` is asked for, until this is dropped.
+pub(super) async fn serve<Never>(view: &View, name: NodeId) -> Never {
+    if view.plan.may_be_asked(name.as_u64()) {
+        let (requests, env) = (&requests_to(view, name.as_u64()), view.bucket.env());
+        let (started, (shortest, longest)) = (env.now(), TIMINGS.look_every);
+        env.sleep(TIMINGS.quiet_for).await;
         let next = |mut slot: Slot| async move {
             loop {
                 match requests.read(slot).await {
@@ -142,7 +160,7 @@ pub(super) async fn serve<Never>(view: &View, node: NodeId) -> Never {
                     Err(error) if error.is_damage() => slot = slot.next(),
                     Ok(None) | Err(_) => {}
                 }
-                let pause = (env.since(started) / LOOKS_PER_AGE).clamp(LOOK_EVERY.0, LOOK_EVERY.1);
+                let pause = (env.since(started) / TIMINGS.looks_per_age).clamp(shortest, longest);
                 env.sleep(pause.max(view.bucket.slow_poll())).await;
             }
         };
@@ -157,7 +175,7 @@ pub(super) async fn serve<Never>(view: &View, node: NodeId) -> Never {
     std::future::pending().await
 }
 
-/// A fault is not reported, since the stand-by will run the part itself and meet it too, or not.
+/// A fault is not reported, since the node that asked will run the part itself and meet it too, or not.
 async fn answer(view: &View, Request { task, part }: Request) {
     let (job, env, _reported) = (&view.job, view.bucket.env(), view.reports.take_part_in_hand());
     if task.stage < job.stages()

@@ -70,6 +70,10 @@ impl Placement {
         self.worker_set.len()
     }
 
+    pub(super) fn names(&self, node: NodeId) -> bool {
+        self.worker_set.contains(&node)
+    }
+
     pub(super) fn stages(&self) -> usize {
         self.lines.len()
     }

@@ -111,8 +111,14 @@ impl Progress {
             JobState::Failed => (TaskStatus::Failed, AttemptState::Failed),
             JobState::Cancelled => (TaskStatus::Skipped, AttemptState::Superseded),
         };
-        let attempts =
-            vec![Attempt { node, state: attempt, reason: None, heard_ms: 0, began_ms: 0 }];
+        let attempts = vec![Attempt {
+            node,
+            known_as: None,
+            state: attempt,
+            reason: None,
+            heard_ms: 0,
+            began_ms: 0,
+        }];
         let tasks = vec![TaskProgress {
             state: task,
             took_ms: None,

@@ -63,6 +63,13 @@ struct Report {
     has_worked: bool,
 }
 
+/// A kind of work that a report may show.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(super) enum Doing {
+    Anything,
+    Transfers,
+}
+
 /// One node's reports on one job, and what it has read of other nodes'.
 #[derive(Default)]
 pub(super) struct Reports {
@@ -174,17 +181,18 @@ impl Reports {
         Counted(self, count)
     }
 
-    /// Resolves once `node` no longer reports work of its own. Two nodes could otherwise wait for each other's parts.
-    pub(super) async fn while_working(&self, view: &View, node: NodeId) {
-        while let Some((Report { has_worked: true, .. }, stale_at)) =
-            self.fresh_report(view, node).await
+    /// Resolves once `node` no longer reports such work of its own. Two nodes could otherwise wait for each other's parts.
+    pub(super) async fn while_doing(&self, view: &View, node: NodeId, doing: Doing) {
+        while let Some((report, stale_at)) = self.fresh_report(view, node).await
+            && report.has_worked
+            && (report.is_transferring || doing == Doing::Anything)
         {
             view.bucket.env().sleep_until(stale_at).await;
         }
     }
 
     /// Reports for `node` whenever it has had tasks in hand for long enough.
-    pub(super) async fn write<Never>(&self, view: &View, node: impl Fn() -> NodeId) -> Never {
+    pub(super) async fn write<Never>(&self, view: &View, node: NodeId) -> Never {
         let (env, mut number, mut before) = (view.bucket.env(), 0, Activity::default());
         loop {
             self.in_hand.until(|it| (it.tasks > 0).then_some(())).await;
@@ -218,7 +226,7 @@ impl Reports {
                         is_transferring,
                         has_worked,
                     };
-                    view.bucket.put_hint(&view.job.report_key(node()), &report).await.ok();
+                    view.bucket.put_hint(&view.job.report_key(node), &report).await.ok();
                 }
             };
             tokio::select! {

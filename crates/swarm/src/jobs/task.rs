@@ -25,6 +25,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use super::laggards::Laggards;
 use super::{Failure, Usage};
 use crate::{Closer, NodeId};
 
@@ -53,6 +54,9 @@ const MOST_HAND_BACKS: usize = 32;
 pub struct Attempt {
     /// Who made it.
     pub node: NodeId,
+    /// The id that the job has for that node's disk, if it is an earlier one.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub known_as: Option<NodeId>,
     /// What became of it.
     pub state: AttemptState,
     /// What went wrong, if the node lived to say.
@@ -64,6 +68,13 @@ pub struct Attempt {
     /// When its node sent the claim, counted likewise.
     #[serde(default)]
     pub began_ms: u64,
+}
+
+impl Attempt {
+    /// The id [by which the job knows](super::worker_set::name_in) its node.
+    pub(super) fn name(&self) -> NodeId {
+        self.known_as.unwrap_or(self.node)
+    }
 }
 
 /// What became of an attempt.
@@ -105,11 +116,17 @@ pub(super) struct Output {
     pub(super) ended_ms: u64,
     #[serde(default)]
     pub(super) usage: Usage,
+    #[serde(default, skip_serializing_if = "Laggards::is_empty")]
+    pub(super) laggards: Laggards,
 }
 
 impl Output {
     pub(super) fn took(&self) -> Duration {
         Duration::from_millis(self.took_ms)
+    }
+
+    pub(super) fn waited_for_link(&self) -> bool {
+        self.usage.fetching_ms.saturating_add(self.usage.sending_ms) > self.took_ms / 2
     }
 
     pub(super) fn for_others(&self) -> Duration {
@@ -133,7 +150,7 @@ pub(super) struct State {
 #[derive(Debug, Clone)]
 pub(super) enum Change {
     /// Starts an attempt, unless somebody else has since the claimant decided to.
-    Claim { attempts_seen: usize, job_known_for: Duration, began_ms: u64 },
+    Claim { attempts_seen: usize, name: NodeId, job_known_for: Duration, began_ms: u64 },
     /// Ends the task. A node may publish only while its lease names this chain, so that fencing the
     /// node also stops this.
     Publish(Ending),
@@ -168,8 +185,9 @@ impl State {
         }
     }
 
+    /// Its [name](Attempt::name).
     pub(super) fn winner(&self) -> Option<NodeId> {
-        self.attempts.iter().find(|attempt| attempt.state == AttemptState::Won).map(|it| it.node)
+        self.attempts.iter().find(|attempt| attempt.state == AttemptState::Won).map(Attempt::name)
     }
 
     pub(super) fn first_claimed_after(&self) -> Option<Duration> {
@@ -188,6 +206,11 @@ impl State {
     pub(super) fn holders(&self) -> impl Iterator<Item = NodeId> {
         let running = self.attempts.iter().filter(|attempt| attempt.state == AttemptState::Running);
         running.map(|attempt| attempt.node)
+    }
+
+    /// The [names](Attempt::name) of the holders.
+    pub(super) fn running_names(&self) -> impl Iterator<Item = NodeId> {
+        self.attempts.iter().filter(|it| it.state == AttemptState::Running).map(Attempt::name)
     }
 
     /// Whether all that has happened since `earlier` is that some holders, but not all, were found dead.
@@ -243,7 +266,7 @@ impl State {
             // The node resumes an attempt of its own whose end it never recorded.
             (Change::Claim { .. }, Some(attempt)) => attempt.state = Running,
             (Change::PresumeDead, Some(attempt)) => attempt.state = Expired,
-            (&Change::Claim { attempts_seen, job_known_for, began_ms }, None)
+            (&Change::Claim { attempts_seen, name, job_known_for, began_ms }, None)
                 if attempts_seen == self.attempts.len() =>
             {
                 if self.attempts.is_empty() {
@@ -252,6 +275,7 @@ impl State {
                 let heard_ms = began_ms.saturating_sub(job_known_for.as_millis() as u64);
                 next.attempts.push(Attempt {
                     node,
+                    known_as: Some(name).filter(|&name| name != node),
                     state: Running,
                     reason: None,
                     heard_ms,
@@ -411,12 +435,12 @@ mod tests {
         [(); N].map(|()| NodeId::random(&env))
     }
 
-    fn claiming(attempts_seen: usize) -> Change {
-        Change::Claim { attempts_seen, job_known_for: Duration::ZERO, began_ms: 0 }
+    fn claiming(name: NodeId, attempts_seen: usize) -> Change {
+        Change::Claim { attempts_seen, name, job_known_for: Duration::ZERO, began_ms: 0 }
     }
 
     fn claim(state: &State, node: NodeId) -> State {
-        state.after(node, &claiming(state.attempts.len())).unwrap()
+        state.after(node, &claiming(node, state.attempts.len())).unwrap()
     }
 
     fn publish() -> Change {
@@ -439,7 +463,7 @@ mod tests {
         assert_eq!((fenced.unexplained(), explained.unexplained()), (1, 0));
         for state in [fenced, explained] {
             assert_eq!(state.after(a, &publish()), Err(Refusal::Fenced));
-            assert_eq!(state.after(a, &claiming(1)), Err(Refusal::Fenced));
+            assert_eq!(state.after(a, &claiming(a, 1)), Err(Refusal::Fenced));
         }
     }
 
@@ -447,7 +471,7 @@ mod tests {
     fn a_fence_bars_a_claim_that_was_still_on_its_way() {
         let [a] = nodes();
         let fenced = State::default().after(a, &Change::Fence).unwrap();
-        assert_eq!(fenced.after(a, &claiming(0)), Err(Refusal::Fenced));
+        assert_eq!(fenced.after(a, &claiming(a, 0)), Err(Refusal::Fenced));
         assert_eq!(fenced.unexplained(), 0);
     }
 

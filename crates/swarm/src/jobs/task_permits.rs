@@ -59,6 +59,8 @@ pub(super) struct Request {
     pub(super) need: Need,
     /// Whether this node is first in line for the task.
     pub(super) is_own: bool,
+    /// A relay is brief, and a whole job waits for it.
+    pub(super) is_relay: bool,
     /// Takes every task permit, so that if the node dies, no other task gets the blame.
     pub(super) alone: bool,
 }
@@ -117,6 +119,10 @@ impl TaskPermits {
             last_commit_request: 0,
         };
         TaskPermits(Arc::new(Watched::new(hall)))
+    }
+
+    pub(super) fn is_crowded(&self) -> bool {
+        self.0.read(Hall::is_crowded)
     }
 
     pub(super) async fn take(&self, request: Request) -> TaskPermit {
@@ -209,8 +215,12 @@ impl Hall {
             return None;
         }
         let deserves_one = |request: &Request| {
-            (request.kind == Kind::Query && request.is_own && !request.alone)
-                && self.seated.values().all(|seated| seated.request.job != request.job)
+            let mut of_job = self.seated.values().filter(|it| it.request.job == request.job);
+            let is_first = match request.is_relay && request.need == Need::Due {
+                true => of_job.all(|seated| !seated.request.is_relay),
+                false => request.is_own && of_job.next().is_none(),
+            };
+            (request.kind == Kind::Query && is_first && !request.alone)
                 && (suits_old || self.used[&request.job] < self.level)
         };
         let waiting =

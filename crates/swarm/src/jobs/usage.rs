@@ -1,4 +1,4 @@
-//! Where the time of a task went. It is only ever shown, and decides nothing.
+//! Where the time of a task went. It is shown, and tells whether [racing](super::late) its peers could help.
 
 use std::time::Duration;
 

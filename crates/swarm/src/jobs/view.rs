@@ -8,12 +8,13 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use apiary_bucket::{Bucket, Error, Result, Watched};
+use apiary_bucket::{Bucket, Error, Moment, Result, Watched};
 use bytes::Bytes;
 use futures::future::{BoxFuture, join_all};
 use parking_lot::Mutex;
 
 use super::job::{Job, Verdict};
+use super::late::Ended;
 use super::manifest::Manifest;
 use super::reports::Reports;
 use super::task::{Cursor, Ending, Interest, State};
@@ -87,6 +88,8 @@ impl Wait {
 #[derive(Default)]
 struct Known {
     cursors: BTreeMap<TaskId, Cursor>,
+    /// When this node learnt of each output.
+    learnt_at: BTreeMap<TaskId, Moment>,
     /// How many tasks each stage really has, once that is known.
     widths: BTreeMap<usize, usize>,
     /// The stages that are read whole and are complete.
@@ -150,6 +153,27 @@ impl View {
         self.known.read(|known| known.widths.get(&stage).copied())
     }
 
+    /// Waits, without polling, until that is known.
+    pub(super) async fn until_width(&self, stage: usize) -> usize {
+        self.known.until(|known| known.widths.get(&stage).copied()).await
+    }
+
+    /// Those in `range` of the tasks of `stage` that are known to have their outputs.
+    pub(super) fn ended(&self, stage: usize, range: &Range<usize>) -> Vec<Ended> {
+        self.known.read(|known| {
+            let ended = |(task, &at)| {
+                let output = known.cursors.get(task)?.state.output()?;
+                Some(Ended { at, took: output.took(), waited_for_link: output.waited_for_link() })
+            };
+            known.learnt_of(stage, range).filter_map(ended).collect()
+        })
+    }
+
+    /// Waits, without polling, until there are so many.
+    pub(super) async fn until_ended(&self, stage: usize, range: &Range<usize>, count: usize) {
+        self.known.until(|known| known.learnt_of(stage, range).nth(count - 1).map(drop)).await;
+    }
+
     /// Whether the job is answered or doomed, as far as this node knows.
     pub(super) fn verdict(&self) -> Option<Verdict> {
         self.known.read(|known| known.verdict.clone())
@@ -178,7 +202,7 @@ impl View {
     pub(super) fn is_running(&self, stage: usize, node: NodeId) -> bool {
         let is_its = |(task, at): (&TaskId, &Cursor)| {
             self.job.placement.owner(*task) == Some(node)
-                && at.state.holders().any(|holder| holder == node)
+                && at.state.running_names().any(|holder| holder == node)
         };
         self.known.read(|known| known.of_stage(stage).any(is_its))
     }
@@ -189,7 +213,7 @@ impl View {
         let owner = placement.owner(task);
         let was_taken = |(other, at): &(&TaskId, &Cursor)| {
             placement.owner(**other) == owner
-                && at.state.attempts.iter().any(|attempt| Some(attempt.node) != owner)
+                && at.state.attempts.iter().any(|attempt| Some(attempt.name()) != owner)
         };
         self.known.read(|known| known.of_stage(task.stage).filter(was_taken).count())
             >= BEHIND_AFTER
@@ -241,7 +265,10 @@ impl View {
                 known.cursors.insert(task, cursor.clone());
             }
             match &cursor.state.ending {
-                Some(Ending::Output(_)) => self.deduce(known),
+                Some(Ending::Output(_)) => {
+                    known.learnt_at.entry(task).or_insert(self.bucket.env().now());
+                    self.deduce(known);
+                }
                 Some(Ending::Failed(why)) => known.fail(why.clone()),
                 None => {}
             }
@@ -294,7 +321,7 @@ impl View {
         self.job.inputs[stage].iter().map(whole).collect::<Option<_>>().unwrap_or_default()
     }
 
-    fn is_read_whole(&self, stage: usize) -> bool {
+    pub(super) fn is_read_whole(&self, stage: usize) -> bool {
         self.job.placement.tasks(stage) <= MOST_READ_WHOLE || !self.job.is_read(stage)
     }
 
@@ -427,7 +454,7 @@ impl View {
     /// are read. So a node that `was_joined` takes up what the last had found out about `stage`. If it has
     /// to read the chains itself, this returns the width of the manifest that it is to leave for the next.
     pub(super) async fn take_over_stage(&self, stage: usize, was_joined: bool) -> Option<usize> {
-        let width = self.known.until(|known| known.widths.get(&stage).copied()).await;
+        let width = self.until_width(stage).await;
         let manifest = Manifest::for_joiner(&self.job, stage, width);
         let manifest = manifest.filter(|_| self.is_read_whole(stage))?;
         if was_joined && self.read_manifest(stage, &manifest).await {
@@ -465,8 +492,17 @@ impl View {
         if self.has_client() { 1 } else { self.job.readers(stage).min(self.job.placement.nodes()) }
     }
 
+    /// Whether this node polls `range` as a relay's group, or for a client of a job that has no relays for `stage`.
+    fn judges(&self, stage: usize, range: &Range<usize>, pace: Pace) -> bool {
+        let is_reader = match self.job.is_relayed(stage) {
+            true => Some(range.len()) != self.width(stage),
+            false => self.has_client(),
+        };
+        pace == Pace::Eager && is_reader
+    }
+
     /// Goes round the tasks that are not known to be done, for ever. All of them are needed, so
-    /// while one is missing there is no hurry to learn about the rest.
+    /// while one is missing there is no hurry to learn about the rest, unless this node is to [race](super::race) the late.
     async fn poll<Never>(&self, stage: usize, range: Range<usize>, pace: Pace) -> Never {
         let env = self.bucket.env();
         let (started, mut batch, mut next) = (env.now(), SAMPLE, range.start);
@@ -484,7 +520,8 @@ impl View {
             let states = join_all(missing.iter().map(|&task| self.look(task, Interest::Ending)));
             let is_done =
                 |state: &Result<State>| state.as_ref().is_ok_and(|s| s.output().is_some());
-            if states.await.iter().all(is_done) && !missing.is_empty() {
+            let done = states.await.iter().filter(|it| is_done(it)).count();
+            if done > 0 && (done == missing.len() || self.judges(stage, &range, pace)) {
                 batch = SWEEP;
             } else {
                 batch = SAMPLE;
@@ -508,10 +545,19 @@ impl Known {
         self.cursors.range(TaskId { stage, index: 0 }..TaskId { stage: stage + 1, index: 0 })
     }
 
+    fn learnt_of(
+        &self,
+        stage: usize,
+        range: &Range<usize>,
+    ) -> impl Iterator<Item = (&TaskId, &Moment)> {
+        self.learnt_at
+            .range(TaskId { stage, index: range.start }..TaskId { stage, index: range.end })
+    }
+
     fn was_outrun(&self, node: NodeId, stage: usize) -> bool {
         self.has_only_lost(node, stage, |_, state| {
             let mut earlier = state.attempts.iter().take_while(|it| it.state != AttemptState::Won);
-            earlier.any(|attempt| attempt.node == node)
+            earlier.any(|attempt| attempt.name() == node)
         })
     }
 

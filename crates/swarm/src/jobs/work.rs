@@ -26,7 +26,7 @@ use futures::future::join_all;
 use futures::{FutureExt, StreamExt, stream};
 use tokio_util::sync::{CancellationToken, DropGuard};
 
-use super::attempt::{PendingHold, Run};
+use super::attempt::{Means, PendingHold, Run};
 use super::budget::{FOR_FIRST_HOLDER, FOR_LATER_HOLDER, FOR_OUTRUN_HOLDER};
 use super::holders::Holders;
 use super::placement::{self, NAMED};
@@ -94,9 +94,11 @@ fn slow_time(usual: Duration) -> Duration {
 
 /// One node's work on one job. Dropping it stops the attempts that it started.
 pub(super) struct Work {
-    worker: Arc<Worker>,
-    view: Arc<View>,
-    started: Moment,
+    pub(super) worker: Arc<Worker>,
+    pub(super) view: Arc<View>,
+    /// The id by which the job knows this node.
+    name: NodeId,
+    pub(super) started: Moment,
     /// How many of this node's own tasks are ready and waiting for a task permit.
     backlog: Watched<usize>,
     has_taken_over: AtomicBool,
@@ -105,14 +107,14 @@ pub(super) struct Work {
 }
 
 impl Work {
-    pub(super) fn new(worker: Arc<Worker>, view: Arc<View>) -> Work {
+    pub(super) fn new(worker: Arc<Worker>, view: Arc<View>, name: NodeId) -> Work {
         let (started, dropped) = (worker.env().now(), CancellationToken::new());
         let _on_drop = dropped.clone().drop_guard();
         let (backlog, has_taken_over) = Default::default();
-        Work { worker, view, started, backlog, has_taken_over, dropped, _on_drop }
+        Work { worker, view, name, started, backlog, has_taken_over, dropped, _on_drop }
     }
 
-    fn env(&self) -> &Env {
+    pub(super) fn env(&self) -> &Env {
         self.worker.env()
     }
 
@@ -126,14 +128,14 @@ impl Work {
             biased;
             () = self.worker.until_excused(&self.view) => {}
             _ = stages => {}
-            never = self.view.reports.write(&self.view, || self.node()) => never,
-            never = parts::serve(&self.view, self.node()) => never,
+            never = self.view.reports.write(&self.view, self.name) => never,
+            never = parts::serve(&self.view, self.name) => never,
         }
         std::future::pending().await
     }
 
     async fn work_on(&self, stage: usize) {
-        let (job, node) = (&self.view.job, self.node());
+        let (job, node) = (&self.view.job, self.name);
         let (mut own, mut named, mut others) = (Vec::new(), Vec::new(), Vec::new());
         for task in job.tasks(stage) {
             match job.placement.rank(task, node) {
@@ -152,11 +154,12 @@ impl Work {
         let others = stream::iter(others)
             .for_each_concurrent(ADOPTED_AT_ONCE, |(lot, task)| self.adopt(task, lot));
         let manifest = self.view.leave_manifest(stage);
-        tokio::join!(biased; manifest.boxed(), own.boxed(), named.boxed(), others.boxed());
+        let races = self.race_for_client(stage).boxed();
+        tokio::join!(biased; manifest.boxed(), own.boxed(), races, named.boxed(), others.boxed());
     }
 
     async fn run_own(&self, task: TaskId) {
-        let Some(inputs) = self.view.inputs(task, Pace::Eager).await else { return };
+        let Some(inputs) = self.hasten_inputs(task).await else { return };
         // The hold on the task's chain is asked for before the wait for a task permit, so that one
         // heartbeat names all of this node's tasks.
         let stake = PendingHold::new(&self.worker, &self.view, task);
@@ -165,7 +168,7 @@ impl Work {
         let task_permit = self.task_permit(task, Need::Due, false).await;
         self.backlog.change(|backlog| *backlog -= 1);
         reported.begin(self.env().now());
-        self.attempt(task, 0, inputs, task_permit, stake).await;
+        self.attempt(task, 0, inputs, Means::Whole(task_permit), stake).await;
         drop(reported);
         self.stand_by(task, 0).await;
     }
@@ -335,7 +338,8 @@ impl Work {
     /// Whether `task` has yet to be claimed, or is in its first run and that is at its own node.
     fn is_with_owner(&self, task: TaskId, state: &State) -> bool {
         let owner = self.view.job.placement.owner(task);
-        state.holders().filter(|&holder| Some(holder) == owner).count() == state.attempts.len()
+        state.running_names().filter(|&holder| Some(holder) == owner).count()
+            == state.attempts.len()
     }
 
     /// Until when to leave an overdue `task` to a node that reports progress with it.
@@ -345,7 +349,7 @@ impl Work {
         }
         let is_running = !state.attempts.is_empty();
         let owner = self.view.job.placement.owner(task).filter(|_| !is_running);
-        let others = state.holders().chain(owner).filter(|&node| node != self.node());
+        let others = state.running_names().chain(owner).filter(|&node| node != self.name);
         let verdicts =
             others.map(|node| self.view.reports.leave_to(&self.view, task, node, is_running));
         join_all(verdicts).await.into_iter().flatten().max()
@@ -386,7 +390,7 @@ impl Work {
     fn owner_proves_slow(&self, task: TaskId, rank: usize) -> Option<Moment> {
         let first = self.view.state(self.first_of_owner(task, rank)?);
         let owner = self.view.job.placement.owner(task)?;
-        let is_at_it = first.attempts.first()?.node == owner && first.winner() != Some(owner);
+        let is_at_it = first.attempts.first()?.name() == owner && first.winner() != Some(owner);
         // Whoever acts on this has nearly done several tasks of its own, so a small margin will do.
         let margin = SLOW_MARGIN.min(self.worker.bucket().round_trip() * 2);
         let overdue_after = slow_time(self.view.usual_time(task.stage)?) - SLOW_MARGIN + margin;
@@ -397,7 +401,7 @@ impl Work {
     fn deadline(&self, task: TaskId, rank: usize, state: &State, since: Moment) -> Moment {
         let by_itself = self.deadline_by_itself(task, rank, state, since);
         let owner = self.view.job.placement.owner(task);
-        let is_left_to_owner = state.attempts.iter().all(|attempt| Some(attempt.node) == owner);
+        let is_left_to_owner = state.attempts.iter().all(|attempt| Some(attempt.name()) == owner);
         let with_the_rest = self.owner_proves_slow(task, rank).filter(|_| is_left_to_owner);
         with_the_rest.map_or(by_itself, |moment| moment.max(since + self.step()).min(by_itself))
     }
@@ -426,7 +430,7 @@ impl Work {
         let has_tried = state.attempts.iter().any(|attempt| attempt.node == node);
         let repeats = state.count_at(node, AttemptState::Failed).saturating_sub(1);
         // One that may be stuck itself goes after the adopters.
-        let is_suspect = self.view.was_outrun(node, task.stage);
+        let is_suspect = self.view.was_outrun(self.name, task.stage);
         let turn = if is_suspect { turn + self.step() * (NAMED * 2 + 1) as u32 } else { turn };
         let turn = turn + HOLD_BACK * (u32::from(has_tried) << repeats.min(MOST_DOUBLINGS));
         if state.holders().all(|holder| holder == node) {
@@ -444,7 +448,7 @@ impl Work {
     fn patience(&self, task: TaskId, state: &State, grace: Duration) -> Duration {
         let (view, usual) = (&self.view, self.usual_time(task.stage));
         let (slow, holders) = (slow_time(usual), state.holders().count() as u32);
-        let is_owners = view.job.placement.owner(task) == state.attempts.last().map(|it| it.node);
+        let is_owners = view.job.placement.owner(task) == state.attempts.last().map(|it| it.name());
         let is_upkeep = view.job.kind == Kind::Upkeep;
         // The more nodes stay alive at a task, the likelier that it is simply long.
         let crowding = holders.max(3) - 2;
@@ -453,7 +457,7 @@ impl Work {
             _ if state.is_at_death_limit() || is_upkeep && holders > 2 => {
                 BEFORE_LAST_RESORT.max(slow * 4) * crowding
             }
-            _ if state.holders().all(|holder| view.was_outrun(holder, task.stage)) => {
+            _ if state.running_names().all(|holder| view.was_outrun(holder, task.stage)) => {
                 (view.usual_time(task.stage).map_or(FOR_OUTRUN_HOLDER, slow_time) + grace)
                     * crowding
             }
@@ -472,7 +476,7 @@ impl Work {
     /// over a thin link, nobody else is slow by comparison.
     fn usual_time(&self, stage: usize) -> Duration {
         self.view.usual_time(stage).unwrap_or_else(|| {
-            match self.view.is_running(stage, self.node()) {
+            match self.view.is_running(stage, self.name) {
                 true => self.env().since(self.started).max(UNKNOWN_USUAL_TIME),
                 false => UNKNOWN_USUAL_TIME,
             }
@@ -544,10 +548,22 @@ impl Work {
             return;
         }
         self.has_taken_over.store(true, Ordering::Relaxed);
+        self.attempt_now(task, seen.attempts.len(), inputs.clone(), Means::Whole(task_permit))
+            .await;
+    }
+
+    /// Makes an attempt at a task that has had so many, as `seen` from here.
+    pub(super) async fn attempt_now(
+        &self,
+        task: TaskId,
+        seen: usize,
+        inputs: Results,
+        means: Means,
+    ) {
         let stake = PendingHold::new(&self.worker, &self.view, task);
         let mut reported = self.view.reports.take_in_hand(&self.view, task);
-        reported.begin(env.now());
-        self.attempt(task, seen.attempts.len(), inputs.clone(), task_permit, stake).await;
+        reported.begin(self.env().now());
+        self.attempt(task, seen, inputs, means, stake).await;
     }
 
     /// Records the deaths of the holders of `task`. Those before us in line are left to do it first.
@@ -557,12 +573,14 @@ impl Work {
         Holders { member: &self.worker.member, view: &self.view, task }.watch(delay).await
     }
 
-    async fn task_permit(&self, task: TaskId, need: Need, alone: bool) -> TaskPermit {
+    pub(super) async fn task_permit(&self, task: TaskId, need: Need, alone: bool) -> TaskPermit {
         let job = &self.view.job;
         let job_tasks = (0..job.stages()).map(|stage| job.placement.tasks(stage)).sum();
-        let is_own = job.placement.owner(task) == Some(self.node());
+        let is_own = job.placement.owner(task) == Some(self.name);
+        let is_relay = job.is_relay(task.stage);
         let (job, submitted, kind) = (job.key(), job.submitted, job.kind);
-        let request = Request { job, submitted, job_tasks, kind, task, need, is_own, alone };
+        let request =
+            Request { job, submitted, job_tasks, kind, task, need, is_own, is_relay, alone };
         self.worker.task_permits.take(request).await
     }
 
@@ -571,17 +589,18 @@ impl Work {
         task: TaskId,
         seen: usize,
         inputs: Results,
-        task_permit: TaskPermit,
+        means: Means,
         stake: PendingHold,
     ) {
         let (worker, view) = (self.worker.clone(), self.view.clone());
         if view.job.kind == Kind::Query {
             worker.board.note_task_of_a_query();
         }
-        let run = Run { worker, view, task, stake, job_dropped: self.dropped.clone() };
+        let run =
+            Run { worker, view, task, name: self.name, stake, job_dropped: self.dropped.clone() };
         let job_known_for = self.env().since(self.started);
         let began_ms = self.view.job.age_ms(&self.view.bucket);
-        let claim = Change::Claim { attempts_seen: seen, job_known_for, began_ms };
-        self.worker.see_through(run.attempt(claim, inputs, task_permit)).await;
+        let claim = Change::Claim { attempts_seen: seen, name: self.name, job_known_for, began_ms };
+        self.worker.see_through(run.attempt(claim, inputs, means)).await;
     }
 }

@@ -20,7 +20,7 @@ use super::local::LocalJobs;
 use super::task_permits::TaskPermits;
 use super::view::View;
 use super::work::Work;
-use super::worker_set::WorkerSet;
+use super::worker_set::{WorkerSet, name_in};
 use super::{Assignment, Error, Fault, Kind, Plan, Runner};
 use crate::{Member, Roster};
 
@@ -309,7 +309,7 @@ impl Worker {
             return std::future::pending().await;
         }
         let work_then_end = async {
-            let work = Work::new(self.clone(), view.clone());
+            let work = Work::new(self.clone(), view.clone(), name_in(&view, &self.member).await);
             let verdict = tokio::select! {
                 biased;
                 verdict = view.until_verdict() => verdict,

@@ -1,12 +1,15 @@
 //! The nodes that jobs are placed on: the living of this build, but for any that have held a job up.
 //!
 //! A scan lasts as long as its slowest node. Racing that node's tasks bounds the harm, but for a scan
-//! of a second it comes too late, and it would have to be done again for every scan. So the node
-//! that collects a job's results judges those who made them, and one that lagged is left out of the
-//! next jobs. That goes as well for a node that has died and is still in the roster.
+//! of a second it comes too late, and it would have to be done again for every scan. So a node that
+//! [lagged](super::laggards) *rests*, and is left out of the next jobs. That goes as well for a node that has died
+//! and is still in the roster. One that was merely slow with data that others hold too is *eased*: it is given less.
 //!
-//! A rest ends by itself, and is twice as long if the node then lags again. All of this is one hint:
+//! Either ends by itself, and is twice as long if the node then lags again. All of this is one hint:
 //! if it is lost, or two judges overwrite each other, one more job is slow.
+//!
+//! A board that has restarted is in the roster twice until its old id is buried, and nothing there says which id is
+//! alive. So each disk is in the set once, under either id, and whichever node has the disk [answers to that](name_in).
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -16,23 +19,16 @@ use chrono::{DateTime, TimeDelta, Utc};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
+use super::keys;
+use super::laggards::{self, Remedy};
 use super::participant_set::ParticipantSet;
 use super::view::View;
-use super::{Kind, keys};
-use crate::{Build, Member, Node, NodeId, Roster};
+use crate::{Build, Member, Node, NodeId};
 
 /// Finding the worker set takes two round trips. A node that has needed it this lately finds it while it
 /// plans each query, in case that becomes a job.
 const IN_DEMAND_FOR: Duration = Duration::from_secs(60);
 const CURRENT_FOR: Duration = Duration::from_millis(500);
-
-/// A task lags if it takes this many times the usual time of its stage, and a margin. Less than that
-/// may be chance, and to rest a node moves its share of the data to other caches.
-const LAG_FACTOR: u32 = 3;
-const LAG_MARGIN: Duration = Duration::from_millis(500);
-
-/// A node was busy if other work had more than one part in this many of a task's time.
-const BUSY_ONE_IN: u32 = 4;
 
 const SHORTEST_REST_SECONDS: u32 = 60;
 const LONGEST_REST_SECONDS: u32 = 960;
@@ -47,6 +43,8 @@ struct Rest {
     seconds: u32,
     /// The build whose job was held up.
     build: Build,
+    #[serde(default)]
+    remedy: Remedy,
 }
 
 impl Rest {
@@ -74,7 +72,7 @@ impl WorkerSet {
     pub(super) async fn current(&self, member: &Member) -> Result<Vec<Node>> {
         *self.needed_at.lock() = Some(self.bucket.env().now());
         self.refresh(member, CURRENT_FOR).await?;
-        Ok(self.among(&member.roster(), member.build()))
+        Ok(self.among(member, &BTreeSet::new()))
     }
 
     pub(super) fn is_in_demand(&self) -> bool {
@@ -103,24 +101,36 @@ impl WorkerSet {
         }
     }
 
-    /// The nodes of `roster` that are alive, run `build`, are on call and are not resting.
-    pub(super) fn among(&self, roster: &Roster, build: Build) -> Vec<Node> {
-        let (now, rests) = (self.bucket.store_time(), self.rests.lock());
-        let on_call = ParticipantSet::on_call(roster, build);
-        let on_call = roster.alive_of(build).filter(|node| on_call.holds(node));
-        let mut places = (on_call.clone().count() + NODES_PER_REST / 2) / NODES_PER_REST;
-        let works = |node: &&Node| {
-            let rest = rests.get(&node.id).filter(|rest| rest.build == build);
-            let rests = places > 0 && rest.is_some_and(|rest| rest.reaches(now, 1));
-            places -= usize::from(rests);
-            !rests
-        };
-        on_call.filter(works).cloned().collect()
+    /// The nodes that are alive, run this build, are on call and are not resting. Of several that have the same disk
+    /// there is one: if it can be, one of the `named`, or else this node.
+    pub(super) fn among(&self, member: &Member, named: &BTreeSet<u64>) -> Vec<Node> {
+        let (roster, resting) = (member.roster(), self.under(Remedy::Rest, member));
+        let (on_call, this_node) =
+            (ParticipantSet::on_call(&roster, member.build()), member.lease().node());
+        let nodes = roster.alive_of(member.build());
+        let mut nodes =
+            Vec::from_iter(nodes.filter(|it| on_call.holds(it) && !resting.contains(&it.id)));
+        nodes.sort_by_key(|it| (it.place(), !named.contains(&it.id.as_u64()), it.id != this_node));
+        nodes.dedup_by_key(|it| it.place());
+        nodes.sort_by_key(|it| it.id);
+        nodes.into_iter().cloned().collect()
     }
 
-    /// Rests the nodes that held up the job of `view`, which has been answered.
+    /// The nodes on call to which `remedy` applies just now.
+    pub(super) fn under(&self, remedy: Remedy, member: &Member) -> BTreeSet<NodeId> {
+        let (roster, build) = (member.roster(), member.build());
+        let (now, rests) = (self.bucket.store_time(), self.rests.lock());
+        let on_call = ParticipantSet::on_call(&roster, build);
+        let on_call = roster.alive_of(build).filter(|node| on_call.holds(node));
+        let places = (on_call.clone().count() + NODES_PER_REST / 2) / NODES_PER_REST;
+        let applies = |it: &Rest| (it.build, it.remedy) == (build, remedy) && it.reaches(now, 1);
+        let ids = on_call.map(|node| node.id);
+        ids.filter(|id| rests.get(id).is_some_and(applies)).take(places).collect()
+    }
+
+    /// Rests or eases the nodes that held up the job of `view`, which has been answered.
     pub(super) async fn judge(&self, view: &View) -> Result<()> {
-        let laggards = laggards(view);
+        let laggards = laggards::of_job(view);
         if laggards.is_empty() {
             return Ok(());
         }
@@ -128,56 +138,38 @@ impl WorkerSet {
         let (began, mut rests) = (self.bucket.store_time(), self.rests.lock().clone());
         rests.retain(|_, rest| rest.reaches(began, 3));
         let build = view.job.build;
-        for node in laggards {
+        for (node, remedy) in laggards {
             let seconds = match rests.get(&node).filter(|rest| rest.build == build) {
                 // Another job that ran at the same time has seen to it.
-                Some(rest) if rest.reaches(view.job.submitted, 1) => continue,
+                Some(rest) if rest.reaches(view.job.submitted, 1) && rest.remedy >= remedy => {
+                    continue;
+                }
+                Some(rest) if rest.remedy < remedy => SHORTEST_REST_SECONDS,
                 Some(rest) => rest.seconds.saturating_mul(2).min(LONGEST_REST_SECONDS),
                 None => SHORTEST_REST_SECONDS,
             };
-            tracing::info!(%node, seconds, "resting a node that held up a job");
-            rests.insert(node, Rest { began, seconds, build });
+            tracing::info!(%node, seconds, ?remedy, "a node held up a job");
+            rests.insert(node, Rest { began, seconds, build, remedy });
         }
         self.rests.lock().clone_from(&rests);
         self.bucket.put_hint(keys::LAGGARDS, &rests).await
     }
 }
 
-/// The nodes most of whose own tasks were slow, or done by another. Only a query's first stages are
-/// evidence: the tasks of later ones are as uneven as their keys. Nor is filling a cache held against
-/// a node, or its share would pass to another with an empty one, and so on for ever. The same goes for
-/// serving other queries.
-fn laggards(view: &View) -> Vec<NodeId> {
-    let job = &view.job;
-    let is_even = |&stage: &usize| job.kind == Kind::Query && job.inputs[stage].is_empty();
-    let mut balances: BTreeMap<NodeId, i64> = BTreeMap::new();
-    for stage in (0..job.stages()).filter(is_even) {
-        let Some(usual) = view.usual_time(stage) else { continue };
-        let done = job.tasks(stage).filter_map(|task| {
-            let (state, owner) = (view.state(task), job.placement.owner(task)?);
-            let output = state.output()?;
-            Some((owner, output.clone(), view.plan.was_cold(&output.result), state))
-        });
-        let done: Vec<_> = done.collect();
-        let was_hindered = done.iter().any(|(owner, output, was_cold, state)| {
-            *was_cold && state.winner() == Some(*owner)
-                || output.for_others() > output.took() / BUSY_ONE_IN
-        });
-        let claimants = done.iter().flat_map(|(.., state)| &state.attempts).map(|it| it.node);
-        let claimants: BTreeSet<_> = claimants.collect();
-        for (owner, output, was_cold, state) in done {
-            let lagged = if state.winner() == Some(owner) {
-                !was_cold && output.took() - output.for_others() > usual * LAG_FACTOR + LAG_MARGIN
-            } else if was_hindered && claimants.contains(&owner) {
-                false
-            } else if state.attempts.iter().any(|attempt| attempt.node == owner) {
-                true
-            } else {
-                // The client's node does cheap tasks for others that are merely asleep.
-                state.first_claimed_after() > Some(job.waking() + LAG_MARGIN)
-            };
-            *balances.entry(owner).or_default() += if lagged { 1 } else { -1 };
-        }
+/// The id by which the job of `view` knows this node: its own, or that of an earlier node with the same disk.
+///
+/// That only says which tasks and parts it goes for first. It claims and publishes under its own id, and the other id's
+/// attempts stand until that is fenced. So two nodes with copies of one card only race each other for a claim.
+pub(super) async fn name_in(view: &View, member: &Member) -> NodeId {
+    let (this_node, placement) = (member.lease().node(), &view.job.placement);
+    let Some(disk) = member.disk().filter(|_| !placement.names(this_node)) else {
+        return this_node;
+    };
+    if member.cached_roster().nodes().is_empty() {
+        member.fresh_roster().await.ok();
     }
-    balances.into_iter().filter(|(_, balance)| *balance > 0).map(|(node, _)| node).collect()
+    let roster = member.roster();
+    let ids = || roster.nodes().iter().filter(|node| node.disk == Some(disk)).map(|node| node.id);
+    let placed = ids().find(|&id| placement.names(id));
+    placed.or_else(|| ids().find(|id| view.plan.may_be_asked(id.as_u64()))).unwrap_or(this_node)
 }

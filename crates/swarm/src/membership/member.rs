@@ -40,6 +40,9 @@ const SLOWEST_REFRESH: Duration = Duration::from_secs(20);
 const LOOK_FOR_LOST_ROSTER_EVERY: Duration = Duration::from_secs(10 * 60);
 /// Keeps the whole swarm to about 20 refreshes a second while a crowd is joining.
 const REFRESH_PER_NODE: Duration = Duration::from_millis(50);
+/// An id that shares this node's disk is as a rule its own from before a restart, whose last beat may yet land.
+const BEATS_OF_THE_LIVING: usize = 2;
+const LOOK_AT_TWIN_EVERY: Duration = Duration::from_secs(15);
 
 /// This process as a member of the swarm. It falls silent when the last clone is dropped.
 #[derive(Clone)]
@@ -52,7 +55,7 @@ struct Shared {
     bucket: Bucket,
     config: MemberConfig,
     build: Build,
-    disk: Option<u32>,
+    disk: Watched<Option<u32>>,
     lease: Mutex<Lease>,
     floors: Arc<FloorChain>,
     roster: RosterChain,
@@ -101,7 +104,7 @@ impl Member {
             bucket: bucket.clone(),
             config,
             build,
-            disk,
+            disk: Watched::new(disk),
         });
         shared.fencer.register(pin::HOLDING_KIND, Arc::new(PinCloser));
         crate::jobs::register_closer(&shared.fencer, &bucket);
@@ -112,6 +115,7 @@ impl Member {
                 () = running.keep_a_lease() => {}
                 () = running.keep_roster_fresh() => {}
                 () = running.clone().watch_neighbours() => {}
+                () = running.keep_disk_apart() => {}
             }
         });
         Member { shared, _background: Arc::new(background) }
@@ -125,6 +129,16 @@ impl Member {
     /// The program that this node runs.
     pub fn build(&self) -> Build {
         self.shared.build
+    }
+
+    /// The [disk](Node::disk) that it brings.
+    pub fn disk(&self) -> Option<u32> {
+        self.shared.disk.read(|disk| *disk)
+    }
+
+    /// The new number of the disk that was `known` by this one, once it has turned out to be a copy of another node's.
+    pub async fn until_disk_is_renumbered(&self, known: u32) -> u32 {
+        self.shared.disk.until(|disk| disk.filter(|&disk| disk != known)).await
     }
 
     /// The current lease. When it is fenced, another with a new id takes its place.
@@ -331,7 +345,7 @@ impl Shared {
             id,
             site: self.config.site.clone(),
             state,
-            disk: self.disk,
+            disk: self.disk.read(|disk| *disk),
             slowness: None,
             build: self.build,
         }
@@ -373,6 +387,36 @@ impl Shared {
         // We still beat, so we were fenced in a slot whose heartbeat the store had lost.
         lease.abandon();
         Ok(())
+    }
+
+    /// Work is addressed to disks, so nodes whose cards are copies of one would count as one. All but the first in
+    /// order of id therefore draw another number, and join again with that.
+    async fn keep_disk_apart(&self) {
+        let env = self.bucket.env();
+        while let Some(disk) = self.disk.read(|disk| *disk) {
+            let first_twin = |roster: &Roster| {
+                let first = roster.alive().find(|node| node.disk == Some(disk))?.id;
+                (first < self.lease.lock().node()).then_some(first)
+            };
+            let roster = self.roster.cached();
+            let Some(twin) = first_twin(&roster) else {
+                self.roster.until(|now| !Arc::ptr_eq(now, &roster)).await;
+                continue;
+            };
+            let mut beats = BTreeSet::new();
+            while beats.len() <= BEATS_OF_THE_LIVING
+                && first_twin(&self.roster.cached()) == Some(twin)
+            {
+                beats.extend(self.fencer.last_beat(twin).await.ok().flatten().map(|beat| beat.at));
+                env.sleep(env.jitter(LOOK_AT_TWIN_EVERY)).await;
+            }
+            if beats.len() > BEATS_OF_THE_LIVING {
+                tracing::warn!(%twin, "the cache directory is a copy of another node's; joining again");
+                self.disk.change(|disk| *disk = Some(env.random_u64() as u32));
+                self.lease.lock().abandon();
+            }
+        }
+        std::future::pending().await
     }
 
     async fn keep_roster_fresh(&self) {

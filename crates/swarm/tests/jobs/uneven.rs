@@ -130,7 +130,8 @@ impl Scan {
 
     async fn scan(&self, work: Assignment) -> apiary_bucket::Result<Bytes> {
         let (Assignment { task, part, inputs, output_prefix, .. }, board) = (work, &self.board);
-        let account = if part.is_some() { &self.for_parts } else { &self.for_tasks };
+        let account =
+            if part.is_some() || task.stage > 0 { &self.for_parts } else { &self.for_tasks };
         board.compute(account, TIME_TO_BEGIN).await;
         if task.stage > 0 {
             let objects = inputs[&0].iter().flat_map(|it| &it[8..]);
@@ -288,7 +289,7 @@ impl Farm {
 
     async fn plan(&self, (jobs, member, _): &(Jobs, Member, Link)) -> (Spec, Arc<Deal>) {
         let (env, worker_set) = (self.store.env(), jobs.worker_set().await.unwrap());
-        let lagging = BTreeSet::<apiary_swarm::NodeId>::new();
+        let lagging = jobs.eased();
         let on_board = |node: &Node| (node.disk.unwrap() as usize, node.id);
         let present = BTreeMap::from_iter(worker_set.iter().map(on_board));
         let roster = member.roster();

@@ -295,6 +295,7 @@ impl Swarm {
     ) -> Result<Option<StagedPlan>> {
         let homes_of = |worker_set: Vec<Node>| {
             Homes::new(&worker_set, &self.member.roster(), catalog.rows_of_largest())
+                .easing(&self.jobs.eased())
         };
         let is_alone = self.is_alone();
         if !permit.call(IsWorthSpreading { candidate: candidate.clone(), is_alone }).await? {

@@ -18,7 +18,7 @@
 mod chain;
 mod changes;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use apiary_bucket::Slot;
@@ -174,7 +174,10 @@ impl Roster {
     pub(crate) fn is_off_call(&self, id: NodeId) -> bool {
         let count = self.on_call().saturating_add(self.on_call() / ON_CALL_PER_SPARE);
         let Some(node @ &Node { build, .. }) = self.node(id) else { return false };
-        let mut ahead = self.alive_of(build).filter(|other| other.place() < node.place());
+        // A board that has restarted may have several ids.
+        let mut disks = BTreeSet::new();
+        let ahead = self.alive_of(build).filter(|other| other.place() < node.place());
+        let mut ahead = ahead.filter(|other| other.disk.is_none_or(|disk| disks.insert(disk)));
         self.nodes.len() > count && ahead.nth(count - 1).is_some()
     }
 

@@ -1,0 +1,107 @@
+//! Which nodes held a job up, as its tasks show once they have ended. The [worker set](super::worker_set) acts on that.
+//!
+//! Only a query's first stages are evidence: the tasks of later ones are as uneven as their keys. The client's node
+//! judges them. A stage that is too wide for it to read is judged by its relays, whose outputs say what they found.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use super::view::View;
+use super::{AttemptState, Input, Kind, TaskId};
+use crate::NodeId;
+
+/// A task lags if it takes this many times the usual time of its stage, and a margin. Less than that may be chance.
+const SLOW_FACTOR: u32 = 2;
+/// To rest a node may move its share of the data to other caches, so that takes more.
+const REST_FACTOR: u32 = 3;
+const MARGIN: Duration = Duration::from_millis(500);
+
+/// A node was busy if other work had more than one part in this many of a task's time.
+const BUSY_ONE_IN: u32 = 4;
+
+/// What is to be done about a node that has lagged.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub(super) enum Remedy {
+    /// It works, but slowly, and others have its data too. So it is given less.
+    Ease,
+    /// It is given nothing.
+    #[default]
+    Rest,
+}
+
+pub(super) type Laggards = BTreeMap<NodeId, Remedy>;
+
+/// Those of a job that has been answered.
+pub(super) fn of_job(view: &View) -> Laggards {
+    let job = &view.job;
+    let of_stage = |stage| match view.is_read_whole(stage) {
+        true => among(view, stage, 0..job.placement.tasks(stage)),
+        false => Laggards::new(),
+    };
+    let tasks = (0..job.stages()).flat_map(|stage| job.tasks(stage));
+    let relayed = tasks.filter_map(|task| Some(view.state(task).output()?.laggards.clone()));
+    (0..job.stages()).map(of_stage).chain(relayed).flatten().collect()
+}
+
+/// Those that `task` has met as a relay, and is to pass on.
+pub(super) fn met_by(view: &View, task: TaskId) -> Laggards {
+    let of_input = |input: &Input| {
+        let stage = Some(input.stage()).filter(|&it| !view.is_read_whole(it))?;
+        Some(among(view, stage, input.range(task.index, view.width(stage)?)))
+    };
+    let met = view.job.inputs[task.stage].iter().filter_map(of_input).flatten();
+    // Any other node may have many tasks, of which a relay sees too few.
+    met.filter(|(node, _)| view.plan.may_be_asked(node.as_u64())).collect()
+}
+
+/// The nodes most of whose own tasks in `range` were slow, or done by another. No node is rested for filling a cache,
+/// or its share would pass to another with an empty one, and so on for ever. The same goes for serving other queries.
+fn among(view: &View, stage: usize, range: Range<usize>) -> Laggards {
+    let job = &view.job;
+    let is_even = job.kind == Kind::Query && job.inputs[stage].is_empty();
+    let Some(usual) = view.usual_time(stage).filter(|_| is_even) else { return Laggards::new() };
+    let done = range.filter_map(|index| {
+        let task = TaskId { stage, index };
+        let (state, owner) = (view.state(task), job.placement.owner(task)?);
+        let output = state.output()?;
+        Some((owner, output.clone(), view.plan.was_cold(&output.result), state))
+    });
+    let done: Vec<_> = done.collect();
+    let was_hindered = done.iter().any(|(owner, output, was_cold, state)| {
+        *was_cold && state.winner() == Some(*owner)
+            || output.for_others() > output.took() / BUSY_ONE_IN
+    });
+    let claimants = done.iter().flat_map(|(.., state)| &state.attempts).map(|it| it.name());
+    let claimants: BTreeSet<_> = claimants.collect();
+    let mut balances: BTreeMap<NodeId, (i64, Remedy)> = BTreeMap::new();
+    for (owner, output, was_cold, state) in done {
+        let own_attempt = state.attempts.iter().find(|attempt| attempt.name() == owner);
+        let is_shared = view.plan.may_be_asked(owner.as_u64());
+        let (lagged, remedy) = match own_attempt.map(|attempt| attempt.state) {
+            Some(AttemptState::Running) if is_shared => (true, Remedy::Ease),
+            Some(AttemptState::Won) if is_shared => (
+                !output.waited_for_link() && output.took() > usual * SLOW_FACTOR + MARGIN,
+                Remedy::Ease,
+            ),
+            _ if state.winner() == Some(owner) => {
+                let took = output.took() - output.for_others();
+                (!was_cold && took > usual * REST_FACTOR + MARGIN, Remedy::Rest)
+            }
+            _ if was_hindered && claimants.contains(&owner) => (false, Remedy::Rest),
+            Some(_) => (true, Remedy::Rest),
+            // It was at work, and this task was waiting its turn.
+            None if is_shared && claimants.contains(&owner) => (true, Remedy::Ease),
+            // The client's node does cheap tasks for others that are merely asleep.
+            None => (state.first_claimed_after() > Some(job.waking() + MARGIN), Remedy::Rest),
+        };
+        let (balance, worst) = balances.entry(owner).or_insert((0, Remedy::Ease));
+        *balance += if lagged { 1 } else { -1 };
+        *worst = if lagged { remedy.max(*worst) } else { *worst };
+    }
+    let lagging = balances.into_iter().filter(|(_, (balance, _))| *balance > 0);
+    lagging.map(|(node, (_, remedy))| (node, remedy)).collect()
+}
