@@ -45,10 +45,20 @@ pub(super) type Postings = BTreeMap<JobKey, Posting>;
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(from = "Spelling", into = "Spelling")]
 pub(super) struct Posting {
-    /// The slot at which somebody last said that the job was wanted.
+    /// The slot at which somebody last said that the job was wanted, or [`FORSAKEN`].
     renewed: Slot,
     #[serde(rename = "circle")]
     pub(super) participant_set: ParticipantSet,
+}
+
+/// Says that the last client who was known to wait for a job has stopped.
+const FORSAKEN: Slot = Slot(u64::MAX);
+
+impl Posting {
+    /// Whether nobody waits for the job, which then goes after all others, and keeps none off the board.
+    pub(super) fn is_forsaken(&self) -> bool {
+        self.renewed == FORSAKEN
+    }
 }
 
 /// A posting in the bucket. One for everybody is only its slot.
@@ -83,6 +93,8 @@ impl From<Posting> for Spelling {
 pub(super) enum Edit {
     Post(JobKey, ParticipantSet),
     Renew(JobKey),
+    /// Whoever still waits for the job renews it on seeing this.
+    Forsake(JobKey),
     TakeDown(JobKey),
 }
 
@@ -152,8 +164,9 @@ impl Board {
     /// Whether a new query would be long in coming, and only add to the wait of those before it.
     pub(super) fn is_behind(&self) -> bool {
         let is_late = |seen: &&Sighting| self.env().since(seen.posted_at) > LATE_AFTER;
-        self.known.read(|Known { sightings, .. }| {
-            let backlog = || sightings.values().filter(|seen| seen.is_in_backlog);
+        self.known.read(|Known { sightings, postings, .. }| {
+            let wanted = || sightings.iter().filter(|(job, _)| !postings[job].is_forsaken());
+            let backlog = || wanted().map(|(_, seen)| seen).filter(|seen| seen.is_in_backlog);
             backlog().count() >= BACKLOG && backlog().filter(is_late).count() >= BACKLOG / 2
         })
     }
@@ -409,7 +422,7 @@ impl Board {
         self.pending.lock().retain(|pending| *pending != edit);
         self.pending.lock().push(edit);
         // Hundreds may come to take down a job that was long open, and they have no client.
-        if !matches!(edit, Edit::TakeDown(_)) {
+        if matches!(edit, Edit::Post(..) | Edit::Renew(_)) {
             self.known.change(|known| known.posted_at = Some(self.env().now()));
         }
         let _writing = self.writing.lock().await;
@@ -449,10 +462,17 @@ fn apply(postings: &Postings, edits: &[Edit], slot: Slot) -> Postings {
     let mut postings = postings.clone();
     for edit in edits {
         match *edit {
-            Edit::Post(job, participant_set) if postings.len() < MOST_POSTINGS => {
+            Edit::Post(job, participant_set) => {
+                if postings.len() >= MOST_POSTINGS && !postings.contains_key(&job) {
+                    let forsaken = postings.iter().find(|(_, posting)| posting.is_forsaken());
+                    let Some((&forsaken, _)) = forsaken else { continue };
+                    postings.remove(&forsaken);
+                }
                 postings.entry(job).or_insert(Posting { renewed: slot, participant_set });
             }
-            Edit::Post(..) => {}
+            Edit::Forsake(job) => {
+                postings.entry(job).and_modify(|posting| posting.renewed = FORSAKEN);
+            }
             Edit::Renew(job) => {
                 postings.entry(job).and_modify(|posting| posting.renewed = slot);
             }

@@ -63,6 +63,7 @@ mod worker_set;
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use apiary_bucket::{Claim, Task, checksum};
@@ -72,7 +73,7 @@ use serde::de::{DeserializeOwned, IgnoredAny};
 use serde::{Deserialize, Serialize};
 use tokio_util::sync::DropGuard;
 
-use self::board::Edit;
+use self::board::{Edit, Posting};
 use self::job::{Job, Outcome};
 use self::keys::{JobKey, job_name};
 use self::participant_set::ParticipantSet;
@@ -541,6 +542,27 @@ impl Drop for Handle {
     }
 }
 
+/// A client's wait for a job. If the last at this node ends before the job does, the job is forsaken.
+struct Waiting<'a>(&'a Handle);
+
+impl Waiting<'_> {
+    fn begin(job: &Handle) -> Waiting<'_> {
+        job.view.clients.fetch_add(1, Relaxed);
+        Waiting(job)
+    }
+}
+
+impl Drop for Waiting<'_> {
+    fn drop(&mut self) {
+        let Handle { jobs, view, .. } = self.0;
+        let was_last = view.clients.fetch_sub(1, Relaxed) == 1;
+        if was_last && view.job.is_joinable && view.verdict().is_none() {
+            let (worker, edit) = (jobs.worker.clone(), Edit::Forsake(view.job.key()));
+            jobs.worker.detach(async move { worker.board.edit(edit).await });
+        }
+    }
+}
+
 impl fmt::Debug for Handle {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         formatter.debug_tuple("Handle").field(&self.view.job.id()).finish()
@@ -636,6 +658,7 @@ impl Handle {
     /// until [`Handle::confirm`] has succeeded.
     pub async fn unconfirmed_results(&self) -> Result<Results, Error> {
         let results = async {
+            let _waiting = Waiting::begin(self);
             tokio::select! {
                 biased;
                 error = self.keep_posted() => Err(error),
@@ -760,11 +783,13 @@ impl Handle {
         let (job, env) = (&self.view.job, self.jobs.worker.env());
         loop {
             let step = async {
-                let taken_down = board.until(|postings| !postings.contains_key(&job.key()));
+                let neglected = board
+                    .until(|postings| postings.get(&job.key()).is_none_or(Posting::is_forsaken));
                 // Not counted from the start of this wait: a client may come back for many short ones.
                 let since_renewal = board.since_renewal(job.key()).unwrap_or_default();
                 let due_in = RENEW_EVERY.saturating_sub(since_renewal);
-                let is_posted = env.timeout(due_in, taken_down).await.is_none();
+                env.timeout(due_in, neglected).await;
+                let is_posted = board.postings().contains_key(&job.key());
                 futures::try_join!(self.check_not_swept(), self.check_not_replaced())?;
                 if is_posted {
                     return board.edit(Edit::Renew(job.key())).await;

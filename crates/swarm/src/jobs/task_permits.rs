@@ -13,11 +13,13 @@
 //! In a crowd, equal time would have every job finish late together. So there only jobs within their head
 //! start get such a task permit. Of the usual ones all but one go to the oldest job, on every node alike.
 //!
+//! A job that nobody waits for gets task permits only while no other query wants any.
+//!
 //! A brief task spends most of its time on round trips: its claim, its inputs, its output. While tasks
 //! are brief and there are more jobs than task permits, those are doubled, so that the waits overlap.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -91,6 +93,8 @@ struct Hall {
     /// For each job that is waiting or seated, the time of its finished tasks, on top of where it
     /// came in. Task permits that it got for its age do not count.
     used: BTreeMap<JobKey, Duration>,
+    /// The jobs that nobody waits for.
+    forsaken: BTreeSet<JobKey>,
     /// How far all the queries that are here have come. A new job comes in a little below this.
     level: Duration,
     /// How long the tasks of queries have held their task permits of late.
@@ -107,18 +111,28 @@ pub(super) struct TaskPermit {
 
 impl TaskPermits {
     pub(super) fn new(task_permits: usize, bucket: Bucket) -> TaskPermits {
-        let (waiting, seated, used) = Default::default();
+        let (waiting, seated, used, forsaken) = Default::default();
         let hall = Hall {
             task_permits: task_permits.max(1),
             waiting,
             seated,
             used,
+            forsaken,
             level: HEAD_START,
             usual_stay: Duration::ZERO,
             bucket,
             last_commit_request: 0,
         };
         TaskPermits(Arc::new(Watched::new(hall)))
+    }
+
+    pub(super) fn put_last(&self, forsaken: BTreeSet<JobKey>) {
+        if self.0.read(|hall| hall.forsaken != forsaken) {
+            self.0.change(|hall| {
+                hall.forsaken = forsaken;
+                hall.fill();
+            });
+        }
     }
 
     pub(super) fn is_crowded(&self) -> bool {
@@ -186,7 +200,7 @@ impl Hall {
         let seated = self.seated.values().map(|seated| &seated.request);
         let present = self.waiting.values().chain(seated);
         self.used.retain(|job, _| present.clone().any(|request| request.job == *job));
-        let queries = present.filter(|request| request.kind == Kind::Query);
+        let queries = present.filter(|request| self.is_wanted_query(request));
         let least = queries.map(|request| self.used[&request.job]).min();
         self.level = self.level.max(least.unwrap_or_default());
     }
@@ -223,18 +237,14 @@ impl Hall {
             (request.kind == Kind::Query && is_first && !request.alone)
                 && (suits_old || self.used[&request.job] < self.level)
         };
-        let waiting =
-            self.waiting.iter().map(|(commit_request, request)| (*commit_request, *request));
-        waiting
+        self.in_line()
             .filter(|(_, it)| deserves_one(it))
             .min_by_key(|(_, it)| (it.job_tasks, self.used[&it.job]))
     }
 
     fn first(&self, of_kind: Kind) -> Option<(CommitRequest, Request)> {
         let (now, order) = (self.bucket.env().now(), self.order(of_kind));
-        let waiting =
-            self.waiting.iter().map(|(commit_request, request)| (*commit_request, *request));
-        let waiting = waiting.filter(|(_, request)| request.kind == of_kind);
+        let waiting = self.in_line().filter(|(_, request)| request.kind == of_kind);
         waiting.min_by_key(|(_, Request { job, submitted, job_tasks, task, need, .. })| {
             let seniority = (order == Order::OldestFirst).then_some((*submitted, *job));
             let running = self.seated.values().filter(|seated| seated.request.job == *job);
@@ -247,8 +257,20 @@ impl Hall {
         })
     }
 
+    fn is_wanted_query(&self, request: &Request) -> bool {
+        request.kind == Kind::Query && !self.forsaken.contains(&request.job)
+    }
+
+    /// The waiting requests that may be granted.
+    fn in_line(&self) -> impl Iterator<Item = (CommitRequest, Request)> {
+        let mut present = self.waiting.values().chain(self.seated.values().map(|it| &it.request));
+        let has_better = present.any(|request| self.is_wanted_query(request));
+        let waiting = self.waiting.iter().map(|(number, request)| (*number, *request));
+        waiting.filter(move |(_, request)| !has_better || !self.forsaken.contains(&request.job))
+    }
+
     fn is_crowded(&self) -> bool {
-        self.used.len() > CROWD
+        self.used.keys().filter(|job| !self.forsaken.contains(job)).count() > CROWD
     }
 
     /// How the next task permit of this kind is given.

@@ -6,6 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
 use std::time::Duration;
 
 use apiary_bucket::{Bucket, Error, Moment, Result, Watched};
@@ -67,6 +68,8 @@ pub(super) struct View {
     pub(super) plan: Arc<dyn Plan>,
     pub(super) bucket: Bucket,
     pub(super) reports: Reports,
+    /// How many wait for the job at this node just now.
+    pub(super) clients: AtomicUsize,
     known: Watched<Known>,
     /// Of all who wait for the same tasks at the same pace, one polls and the rest queue here.
     pollers: Mutex<BTreeMap<Wait, Arc<tokio::sync::Mutex<()>>>>,
@@ -104,8 +107,8 @@ struct Known {
 
 impl View {
     pub(super) fn new(job: Job, plan: Arc<dyn Plan>, bucket: Bucket) -> View {
-        let (reports, known, pollers) = Default::default();
-        let view = View { job, plan, bucket, reports, known, pollers };
+        let (reports, clients, known, pollers) = Default::default();
+        let view = View { job, plan, bucket, reports, clients, known, pollers };
         view.known.change(|known| view.deduce(known));
         view
     }

@@ -235,6 +235,8 @@ impl Worker {
         let mut taken_up: BTreeMap<JobKey, Task<()>> = BTreeMap::new();
         loop {
             let postings = self.board.postings();
+            let forsaken = postings.iter().filter(|(_, posting)| posting.is_forsaken());
+            self.task_permits.put_last(forsaken.map(|(&key, _)| key).collect());
             taken_up.retain(|key, _| postings.contains_key(key));
             for &key in postings.keys() {
                 taken_up.entry(key).or_insert_with(|| self.env().spawn(self.clone().take_up(key)));

@@ -93,6 +93,40 @@ async fn a_swarm_that_is_behind_refuses_only_new_queries_and_only_until_it_catch
 }
 
 #[tokio::test(start_paused = true)]
+async fn jobs_that_nobody_waits_for_go_last_and_have_no_other_refused() {
+    let swarm = Swarm::start(1, Profile::near(), 8).await;
+    let (env, sum) = (swarm.env(), Sum::of(96, 1.0));
+    let alone = swarm.run(0, "alone", sum).await;
+    let impatient = async |number: usize| {
+        let job = swarm.submit(number % 8, &number.to_string(), sum).await;
+        assert!(env.timeout(secs(20.0), job.wait()).await.is_none());
+    };
+    join_all((0..64).map(impatient)).await;
+    env.sleep(secs(2.0)).await;
+    let beside = swarm.run(1, "patient", sum).await;
+    let started = env.now();
+    sum.check(&swarm.join(2, "63").await.unwrap());
+    let joined = env.since(started);
+    println!("alone {alone:.1?}; beside 64 forsaken jobs {beside:.1?}; one of those {joined:.1?}");
+    assert!(beside.max(joined) < alone.mul_f64(1.5));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_job_keeps_its_place_if_one_of_its_two_clients_goes() {
+    let swarm = Swarm::start(1, Profile::near(), 4).await;
+    let (env, sum) = (swarm.env(), Sum::of(48, 1.0));
+    let (job, started) = (swarm.submit(0, "q", sum).await, env.now());
+    let patient =
+        async { tokio::join!(env.timeout(secs(2.0), job.wait()), swarm.join(1, "q")).1.unwrap() };
+    tokio::select! {
+        biased;
+        results = patient => sum.check(&results),
+        _ = swarm.run(2, "long", Sum::of(2_000, 1.0)) => panic!("it went last"),
+    }
+    assert!(env.since(started) < secs(25.0));
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_client_that_joins_waits_for_room_on_a_full_board() {
     let swarm = Swarm::start(1, Profile::near(), 2).await;
     let sum = Sum::of(1, 5.0);
