@@ -31,6 +31,21 @@ impl SpillDir {
         let claimed = claimed.unwrap_or_else(|| Err(io::ErrorKind::TimedOut.into()));
         claimed.inspect_err(|error| tracing::warn!("not using {cache_dir:?}: {error}")).ok()
     }
+
+    /// Records the cache's new id, if `member` finds that another node has a copy of this directory.
+    pub(super) fn follow_renumbering(&self, member: &Member) -> Task<()> {
+        let (member, mut id, file) = (member.clone(), self.cache_id, self.cache_path.join(ID_FILE));
+        let env = member.bucket().env().clone();
+        env.clone().spawn(async move {
+            loop {
+                id = member.until_disk_is_renumbered(id).await;
+                let file = file.clone();
+                if let Err(error) = env.compute(move || fs::write(file, id.to_string())).await {
+                    tracing::warn!("cannot record the new id of the cache: {error}");
+                }
+            }
+        })
+    }
 }
 
 fn first_free(root: &Path, new_id: u32) -> io::Result<SpillDir> {
@@ -53,21 +68,6 @@ fn first_free(root: &Path, new_id: u32) -> io::Result<SpillDir> {
             Err(TryLockError::WouldBlock) => number += 1,
             Err(TryLockError::Error(error)) => return Err(error),
         }
-    }
-
-    /// Records the cache's new id, if `member` finds that another node has a copy of this directory.
-    pub(super) fn follow_renumbering(&self, member: &Member) -> Task<()> {
-        let (member, mut id, file) = (member.clone(), self.cache_id, self.cache_path.join(ID_FILE));
-        let env = member.bucket().env().clone();
-        env.clone().spawn(async move {
-            loop {
-                id = member.until_disk_is_renumbered(id).await;
-                let file = file.clone();
-                if let Err(error) = env.compute(move || fs::write(file, id.to_string())).await {
-                    tracing::warn!("cannot record the new id of the cache: {error}");
-                }
-            }
-        })
     }
 }
 
