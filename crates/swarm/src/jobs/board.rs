@@ -171,6 +171,11 @@ impl Board {
         })
     }
 
+    /// How many of the open jobs somebody waits for.
+    pub(super) fn wanted(&self) -> usize {
+        self.postings().values().filter(|posting| !posting.is_forsaken()).count()
+    }
+
     pub(super) fn leave_out_of_backlog(&self, job: JobKey) {
         self.known.change(|known| {
             known.sightings.entry(job).and_modify(|seen| seen.is_in_backlog = false);

@@ -15,6 +15,8 @@ use crate::NodeId;
 
 /// A task lags if it takes this many times the usual time of its stage, and a margin. Less than that may be chance.
 const SLOW_FACTOR: u32 = 2;
+/// A node that needs this part of the usual time for its eased share would lag again with a full one.
+const STILL_SLOW_FACTOR: f64 = 0.6;
 /// To rest a node may move its share of the data to other caches, so that takes more.
 const REST_FACTOR: u32 = 3;
 const MARGIN: Duration = Duration::from_millis(500);
@@ -83,10 +85,13 @@ fn among(view: &View, stage: usize, range: Range<usize>) -> Laggards {
         let is_shared = view.plan.may_be_asked(owner.as_u64());
         let (lagged, remedy) = match own_attempt.map(|attempt| attempt.state) {
             Some(AttemptState::Running) if is_shared => (true, Remedy::Ease),
-            Some(AttemptState::Won) if is_shared => (
-                !output.waited_for_link() && output.took() > usual * SLOW_FACTOR + MARGIN,
-                Remedy::Ease,
-            ),
+            Some(AttemptState::Won) if is_shared => {
+                let slow = match view.plan.has_eased(owner.as_u64()) {
+                    true => usual.mul_f64(STILL_SLOW_FACTOR),
+                    false => usual * SLOW_FACTOR + MARGIN,
+                };
+                (!output.waited_for_link() && output.took() > slow, Remedy::Ease)
+            }
             _ if state.winner() == Some(owner) => {
                 let took = output.took() - output.for_others();
                 (!was_cold && took > usual * REST_FACTOR + MARGIN, Remedy::Rest)

@@ -15,7 +15,7 @@ use futures::future::{BoxFuture, join_all};
 use super::attempt::Means;
 use super::late::{Action, Peers, TIMINGS};
 use super::task::{Interest, State};
-use super::task_permits::Need;
+use super::task_permits::{CROWD, Need};
 use super::view::Pace;
 use super::work::Work;
 use super::{Input, Kind, Results, TaskId};
@@ -60,7 +60,7 @@ impl Work {
             match TIMINGS.late_at(&peers) {
                 None => more.await,
                 // In a crowd, tasks wait their turn at some nodes and not at others, and no holder has time to spare.
-                Some(at) if at <= self.env().now() && self.worker.task_permits.is_crowded() => {
+                Some(at) if at <= self.env().now() && self.worker.board.wanted() > CROWD => {
                     more.await;
                 }
                 Some(at) if at <= self.env().now() => break,

@@ -32,7 +32,7 @@ use super::{Kind, TaskId};
 /// A job that needs no more of a node than this is served before any long one is served again.
 const HEAD_START: Duration = Duration::from_secs(1);
 /// More jobs than this, waiting or seated at one node, are a crowd.
-const CROWD: usize = 8;
+pub(super) const CROWD: usize = 8;
 /// Each running task holds memory, whether or not it has a thread.
 const MOST_EXTRA_TASK_PERMITS: usize = 6;
 /// Jobs that are past their head start leave the rest of those to new ones.
@@ -133,10 +133,6 @@ impl TaskPermits {
                 hall.fill();
             });
         }
-    }
-
-    pub(super) fn is_crowded(&self) -> bool {
-        self.0.read(Hall::is_crowded)
     }
 
     pub(super) async fn take(&self, request: Request) -> TaskPermit {

@@ -501,7 +501,9 @@ impl View {
             true => Some(range.len()) != self.width(stage),
             false => self.has_client(),
         };
-        pace == Pace::Eager && is_reader
+        let owner = self.job.tasks(stage).next().and_then(|task| self.job.placement.owner(task));
+        let has_parts = || owner.is_some_and(|owner| self.plan.may_be_asked(owner.as_u64()));
+        pace == Pace::Eager && is_reader && (self.job.is_relay(stage) || has_parts())
     }
 
     /// Goes round the tasks that are not known to be done, for ever. All of them are needed, so

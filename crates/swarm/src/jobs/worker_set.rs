@@ -48,6 +48,13 @@ struct Rest {
 }
 
 impl Rest {
+    /// Whether a job that was `submitted` then adds nothing. It may have run beside the one that led to this. An eased
+    /// node goes on being judged, and one that stays slow is eased again before its time is up.
+    fn has_seen_to(self, submitted: DateTime<Utc>) -> bool {
+        let seconds = if self.remedy == Remedy::Ease { self.seconds / 2 } else { self.seconds };
+        Rest { seconds, ..self }.reaches(submitted, 1)
+    }
+
     /// Whether `time` is less than `lengths` times its length from its beginning.
     fn reaches(self, time: DateTime<Utc>, lengths: i64) -> bool {
         let seconds = self.seconds.min(LONGEST_REST_SECONDS);
@@ -137,14 +144,11 @@ impl WorkerSet {
         self.read_rests().await;
         let (began, mut rests) = (self.bucket.store_time(), self.rests.lock().clone());
         rests.retain(|_, rest| rest.reaches(began, 3));
-        let build = view.job.build;
+        let (build, before) = (view.job.build, rests.clone());
         for (node, remedy) in laggards {
             let seconds = match rests.get(&node).filter(|rest| rest.build == build) {
-                // Another job that ran at the same time has seen to it.
-                Some(rest) if rest.reaches(view.job.submitted, 1) && rest.remedy >= remedy => {
-                    continue;
-                }
                 Some(rest) if rest.remedy < remedy => SHORTEST_REST_SECONDS,
+                Some(rest) if rest.has_seen_to(view.job.submitted) => continue,
                 Some(rest) => rest.seconds.saturating_mul(2).min(LONGEST_REST_SECONDS),
                 None => SHORTEST_REST_SECONDS,
             };
@@ -152,6 +156,9 @@ impl WorkerSet {
             rests.insert(node, Rest { began, seconds, build, remedy });
         }
         self.rests.lock().clone_from(&rests);
+        if rests == before {
+            return Ok(());
+        }
         self.bucket.put_hint(keys::LAGGARDS, &rests).await
     }
 }

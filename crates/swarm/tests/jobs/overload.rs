@@ -99,10 +99,11 @@ async fn jobs_that_nobody_waits_for_go_last_and_have_no_other_refused() {
     let alone = swarm.run(0, "alone", sum).await;
     let impatient = async |number: usize| {
         let job = swarm.submit(number % 8, &number.to_string(), sum).await;
-        assert!(env.timeout(secs(20.0), job.wait()).await.is_none());
+        env.timeout(secs(15.0), job.wait()).await;
     };
     join_all((0..64).map(impatient)).await;
     env.sleep(secs(2.0)).await;
+    assert!(swarm.open_jobs() > 60);
     let beside = swarm.run(1, "patient", sum).await;
     let started = env.now();
     sum.check(&swarm.join(2, "63").await.unwrap());

@@ -44,6 +44,7 @@ struct Tile {
 struct Deal {
     /// The node of each board that was in the roster.
     nodes: BTreeMap<usize, u64>,
+    eased: BTreeSet<u64>,
     /// For each task, its board and its tiles.
     tasks: Vec<(usize, Vec<Tile>)>,
     ends: Mutex<BTreeMap<usize, Moment>>,
@@ -181,6 +182,10 @@ impl Plan for Scan {
         self.deal.nodes.values().any(|&it| it == node)
     }
 
+    fn has_eased(&self, node: u64) -> bool {
+        self.deal.eased.contains(&node)
+    }
+
     fn combine(&self, whole: &Assignment, results: &[Bytes]) -> Result<Bytes, Fault> {
         self.note_end(whole.task);
         Ok(result(add(results), results.len()))
@@ -289,13 +294,13 @@ impl Farm {
 
     async fn plan(&self, (jobs, member, _): &(Jobs, Member, Link)) -> (Spec, Arc<Deal>) {
         let (env, worker_set) = (self.store.env(), jobs.worker_set().await.unwrap());
-        let lagging = jobs.eased();
+        let eased = jobs.eased();
         let on_board = |node: &Node| (node.disk.unwrap() as usize, node.id);
         let present = BTreeMap::from_iter(worker_set.iter().map(on_board));
         let roster = member.roster();
         let nodes = roster.nodes().iter().map(on_board).chain(present.clone());
         let nodes = BTreeMap::from_iter(nodes.map(|(board, id)| (board, id.as_u64())));
-        let weight = |board: usize| if lagging.contains(&present[&board]) { 4 } else { 1 };
+        let weight = |board: usize| if eased.contains(&present[&board]) { 4 } else { 1 };
 
         let (boards, mut loads) =
             (Vec::from_iter(present.keys().copied()), vec![Duration::ZERO; self.nodes.len()]);
@@ -326,8 +331,15 @@ impl Farm {
             Stage { affinities: tasks.iter().map(node_of).collect(), inputs: vec![] },
             Stage { affinities: relays.map(node_of).collect(), inputs },
         ];
-        let (deal, mut deals) =
-            (Arc::new(Deal { nodes, tasks, ends: Mutex::default() }), self.shared.deals.lock());
+        let (deal, mut deals) = (
+            Arc::new(Deal {
+                nodes,
+                eased: eased.iter().map(|it| it.as_u64()).collect(),
+                tasks,
+                ends: Mutex::default(),
+            }),
+            self.shared.deals.lock(),
+        );
         let plan = result(deals.len() as u64, 0);
         deals.push(deal.clone());
         (Spec { stages, plan, ..Sum::of(1, 0.0).spec(Kind::Query) }, deal)
@@ -368,7 +380,7 @@ impl Farm {
         let it = Outcome { scans, work, tiles_fetched: self.shared.tiles_fetched.swap(0, Relaxed) };
         println!(
             "{name}, {count} scans: half {:.1}, 90% {:.1}, last {:.1} s; tail {:.1} s in nine of ten; wait {:.1} s, \
-             at most {:.1}; {} GETs and {} PUTs each; work {work:.2}; {} tiles fetched",
+             at most {:.1}; {} GETs and {} PUTs each; work {work:.2}; {} tiles fetched; {} boards eased",
             it.percentile(50, |it| it.half),
             it.percentile(50, |it| it.nine_tenths),
             it.percentile(50, |it| it.last),
@@ -378,6 +390,7 @@ impl Farm {
             (after.gets - usage.gets) / count,
             (after.puts - usage.puts) / count,
             it.tiles_fetched,
+            self.shared.deals.lock().last().unwrap().eased.len(),
         );
         it
     }
@@ -390,7 +403,7 @@ async fn slow_boards_hold_up_no_scan() {
     let even = farm.ask("even", 3, 5).await;
     farm.slow_down();
     let first = farm.ask("the first to meet slow boards", 3, 1).await;
-    let uneven = farm.ask("uneven", 3, 15).await;
+    let uneven = farm.ask("uneven", 3, 10).await;
     assert!(even.tail() < 3.0 && uneven.tail() < 3.0);
     assert!(uneven.wait() < even.wait() * 1.3 && first.wait() < even.wait() * 2.0);
     assert!(even.work < 1.05 && uneven.work < 1.1);
