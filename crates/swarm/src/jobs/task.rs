@@ -114,7 +114,7 @@ pub(super) struct Output {
     /// When it was ready to be published, counted from the job's submission.
     #[serde(default)]
     pub(super) ended_ms: u64,
-    #[serde(default)]
+    #[serde(default, serialize_with = "super::usage::as_array")]
     pub(super) usage: Usage,
     #[serde(default, skip_serializing_if = "Laggards::is_empty")]
     pub(super) laggards: Laggards,

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, Serializer};
 
 /// What a node has spent on a job, or on one attempt. Each moment counts for one of the first six at most.
 ///
@@ -53,5 +53,29 @@ impl Usage {
             read_bytes: gain(|it| it.read_bytes),
             fetched_bytes: gain(|it| it.fetched_bytes),
         }
+    }
+}
+
+/// Without the names, for a task's chain, which many poll. It is read back by the order of the fields.
+pub(super) fn as_array<S: Serializer>(it: &Usage, to: S) -> Result<S::Ok, S::Error> {
+    let times = [it.computing_ms, it.awaiting_core_ms, it.disk_ms, it.fetching_ms, it.sending_ms];
+    to.collect_seq(times.into_iter().chain([
+        it.waiting_ms,
+        it.cpu_ms,
+        it.read_bytes,
+        it.fetched_bytes,
+    ]))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_array_is_read_back_as_it_was() {
+        let (array, mut written) = ("[1,2,3,4,5,6,7,8,9]", Vec::new());
+        let usage = serde_json::from_str(array).unwrap();
+        as_array(&usage, &mut serde_json::Serializer::new(&mut written)).unwrap();
+        assert_eq!(written, array.as_bytes());
     }
 }
