@@ -18,6 +18,7 @@ use bytes::Bytes;
 use futures::future::{OptionFuture, try_join_all};
 use futures::{FutureExt, StreamExt, stream};
 use serde::{Deserialize, Serialize};
+use tokio::sync::Semaphore;
 
 use super::late::TIMINGS;
 use super::reports::{Doing, time_to_fetch};
@@ -73,8 +74,8 @@ pub(super) async fn run(
 ) -> Result<Bytes, Fault> {
     let (task, inputs, count) = (whole.task, &whole.inputs, holders.len() as u32);
     let _in_parts = view.reports.run_in_parts();
-    // Each part that is fetched here may yet come from its node, so they are fetched one at a time.
-    let fetching = &tokio::sync::Mutex::new(());
+    // Each part that is fetched here may yet come from its node, so large ones are fetched one at a time.
+    let fetching = &Semaphore::new(if is_cheap(view, task, count) { PARTS_AT_ONCE } else { 1 });
     let results = holders.into_iter().enumerate().map(|(number, holder)| async move {
         let part = Part { number, node: holder };
         let here = || view.plan.run(Assignment::new(view, task, Some(part), inputs.clone()));
@@ -83,7 +84,7 @@ pub(super) async fn run(
         }
         let in_the_end = async {
             until_worth_fetching(view, name, task, holder, count).await;
-            let _turn = fetching.lock().await;
+            let _turn = fetching.acquire().await;
             here().await
         };
         let asked = holder.map(|holder| ask(view, holder, Request { task, part }));
@@ -94,6 +95,10 @@ pub(super) async fn run(
         }
     });
     view.plan.combine(&whole, &try_join_all(Vec::from_iter(results)).await?)
+}
+
+fn is_cheap(view: &View, task: TaskId, parts: u32) -> bool {
+    time_to_fetch(view, task, false) / parts <= TIMINGS.cheap_part
 }
 
 /// Leaves one of so many `parts` of `task` to its `holder`, and to the others who are running the task.
@@ -109,7 +114,7 @@ async fn until_worth_fetching(
     if holder.is_some() {
         env.sleep(TIMINGS.time_to_ask + alone / parts).await;
     }
-    if alone / parts <= TIMINGS.cheap_part {
+    if is_cheap(view, task, parts) {
         return;
     }
     let holder = holder.map(NodeId::from_u64);

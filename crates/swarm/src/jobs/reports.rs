@@ -36,6 +36,8 @@ const CROWDED_BYTES_PER_S: f64 = 0.7e6;
 const WORTH_A_RACE: f64 = 1.5;
 /// A node that waits for a shared link speeds up as its neighbours finish.
 const WORTH_A_RACE_FOR_THE_LINK: f64 = 3.0;
+/// Its first reports show only how its transfers gather speed.
+const REPORTS_TO_SETTLE: u64 = 3;
 /// Work whose end cannot be foreseen is taken to need this part of the time that it has had.
 const UNFORESEEN_PART: u32 = 2;
 
@@ -250,12 +252,18 @@ impl Reports {
         let Some(usual) = view.usual_time(task.stage) else { return Some(stale_at) };
         let ours = usual + time_to_fetch(view, task, report.is_transferring);
         let theirs_ms = if is_running { report.running_left_ms } else { report.all_left_ms };
-        let factor = if report.is_transferring && !view.bucket.is_near() {
-            WORTH_A_RACE_FOR_THE_LINK
-        } else {
-            WORTH_A_RACE
+        let factor = match report.is_transferring && !view.bucket.is_near() {
+            true if report.number < REPORTS_TO_SETTLE => return Some(stale_at),
+            true => WORTH_A_RACE_FOR_THE_LINK,
+            false => WORTH_A_RACE,
         };
         (Duration::from_millis(theirs_ms) < ours.mul_f64(factor)).then_some(stale_at)
+    }
+
+    /// Whether the report of `node` that was read last is fresh, and says that it waits for its link.
+    pub(super) fn is_transferring(&self, view: &View, node: NodeId) -> bool {
+        let seen = self.seen.lock().get(&node).copied();
+        seen.is_some_and(|(it, stale_at)| it.is_transferring && view.bucket.env().now() < stale_at)
     }
 
     async fn fresh_report(&self, view: &View, node: NodeId) -> Option<(Report, Moment)> {

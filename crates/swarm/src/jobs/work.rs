@@ -531,17 +531,22 @@ impl Work {
         // Until the other nodes have had time to see the job, only the node with the client can
         // work on it, so it should use every task permit.
         let is_only_hope = self.is_in_a_hurry() && asked < self.all_awake();
-        let is_due = is_orphan || is_only_hope || self.view.is_owner_behind(task);
+        // While this node has work of its own, it would only share its link with a second run of the task.
+        let must_be_idle =
+            seen.running_names().any(|it| self.view.reports.is_transferring(&self.view, it));
+        let is_due = is_orphan || is_only_hope || self.view.is_owner_behind(task) && !must_be_idle;
         let idle_for = if is_due { Duration::ZERO } else { self.spare_for(task) };
+        // A holder that was held up may have got going while this node waited for a task permit.
         let is_unchanged = || async {
             let state = self.view.look(task, Interest::Attempts).await;
             state.is_ok_and(|state| state.attempts == seen.attempts)
+                && self.leave_to_others(task, seen).await.is_none()
         };
         let task_permit =
             match env.timeout(idle_for, self.task_permit(task, Need::Spare, alone)).await {
                 Some(task_permit) => task_permit,
                 // By now it has most likely been taken, and finding that out needs no task permit.
-                None if !is_due && !is_unchanged().await => return,
+                None if !is_due && (must_be_idle || !is_unchanged().await) => return,
                 None => self.task_permit(task, Need::Due, alone).await,
             };
         if env.since(asked) > self.worker.bucket().round_trip() && !is_unchanged().await {
