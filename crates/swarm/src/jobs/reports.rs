@@ -252,7 +252,8 @@ impl Reports {
         let Some(usual) = view.usual_time(task.stage) else { return Some(stale_at) };
         let ours = usual + time_to_fetch(view, task, report.is_transferring);
         let theirs_ms = if is_running { report.running_left_ms } else { report.all_left_ms };
-        let factor = match report.is_transferring && !view.bucket.is_near() {
+        // Nothing is fetched twice if the task has not begun.
+        let factor = match is_running && report.is_transferring && !view.bucket.is_near() {
             true if report.number < REPORTS_TO_SETTLE => return Some(stale_at),
             true => WORTH_A_RACE_FOR_THE_LINK,
             false => WORTH_A_RACE,
@@ -300,6 +301,18 @@ impl InHand {
                 .unwrap_or(unforeseen)
                 .as_millis() as u64
         })
+    }
+}
+
+impl std::ops::Add for Activity {
+    type Output = Activity;
+
+    fn add(self, other: Activity) -> Activity {
+        Activity {
+            cpu: self.cpu + other.cpu,
+            read_bytes: self.read_bytes + other.read_bytes,
+            transferred_bytes: self.transferred_bytes + other.transferred_bytes,
+        }
     }
 }
 

@@ -4,6 +4,7 @@
 
 mod builds;
 mod costs;
+mod disks;
 mod faults;
 mod garbage;
 mod on_call;

@@ -188,9 +188,8 @@ async fn a_cold_scan_fetches_little_twice_and_nodes_with_links_of_their_own_take
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "a known issue")]
 async fn a_cold_scan_fetches_under_a_twentieth_twice() {
-    assert!(run("cold", COLD).await.fetched_mb < NODES as u64 * 63, "a known issue");
+    assert!(run("cold", COLD).await.fetched_mb < NODES as u64 * 63);
 }
 
 #[tokio::test(start_paused = true)]

@@ -151,8 +151,12 @@ impl Swarm {
     }
 
     pub(crate) fn add_node_of(self: &Arc<Self>, build: Build) -> usize {
+        self.add_node_with(build, None)
+    }
+
+    pub(crate) fn add_node_with(self: &Arc<Self>, build: Build, disk: Option<u32>) -> usize {
         let (bucket, link) = self.store.connect();
-        let member = Member::join_with(bucket.clone(), self.config.clone(), build, None);
+        let member = Member::join_with(bucket.clone(), self.config.clone(), build, disk);
         let mut nodes = self.nodes.lock();
         let adder = Adder { swarm: Arc::downgrade(self), node: nodes.len(), bucket };
         let adder: Arc<dyn Runner> = Arc::new(adder);

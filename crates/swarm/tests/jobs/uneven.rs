@@ -31,6 +31,7 @@ const TIME_TO_BEGIN: Duration = Duration::from_millis(100);
 const SLICE: Duration = Duration::from_millis(50);
 const ROWS_BYTES: usize = 4_000;
 const RELAYS: usize = 40;
+const DOOMED_SHED: usize = 3;
 
 #[derive(Clone, Copy)]
 struct Tile {
@@ -345,11 +346,12 @@ impl Farm {
         (Spec { stages, plan, ..Sum::of(1, 0.0).spec(Kind::Query) }, deal)
     }
 
-    /// Asks any board, and checks that the answer has every tile once.
+    /// Asks any board that will last, and checks that the answer has every tile once.
     async fn scan(&self) -> Times {
         let env = self.store.env();
         env.sleep(env.jitter(secs(1.5))).await;
-        let node = &self.nodes[env.random_u64() as usize % self.nodes.len()];
+        let boards = std::iter::repeat_with(|| env.random_u64() as usize % self.nodes.len());
+        let node = &self.nodes[{ boards }.find(|it| it % self.sites.len() != DOOMED_SHED).unwrap()];
         let (spec, deal) = self.plan(node).await;
         let (posted, tiles) = (env.now(), self.tiles.len() as u64);
         let results = node.0.submit_unnamed(spec).await.unwrap().wait().await.unwrap();
@@ -413,6 +415,19 @@ async fn slow_boards_hold_up_no_scan() {
 async fn a_farm_that_is_merely_busy_does_little_twice() {
     let busy = Farm::start().await.ask("busy", 12, 2).await;
     assert!(busy.work < 1.05);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_shed_that_is_lost_adds_under_ten_seconds() {
+    let farm = Farm::start().await;
+    let usual = farm.ask("before a shed is lost", 3, 1).await;
+    let lose = async {
+        farm.store.env().sleep(secs(3.0)).await;
+        let nodes = farm.nodes.iter().skip(DOOMED_SHED).step_by(farm.sites.len());
+        nodes.for_each(|(.., link)| link.pause());
+    };
+    let (losing, ()) = tokio::join!(farm.ask("losing it", 3, 2), lose);
+    assert!(losing.percentile(100, |it| it.wait) < usual.wait() + 10.0);
 }
 
 #[tokio::test(start_paused = true)]

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use apiary_exec::error::{Error, ErrorKind, cause, root_of};
-use apiary_exec::runtime::{Account, Class, Permit};
+use apiary_exec::runtime::{Account, Class, Permit, Profile};
 use apiary_exec::wire::Held;
 use apiary_planner::resources::Resources;
 use apiary_swarm::jobs::{self, Assignment, Fault, Plan, Results, TaskId};
@@ -204,6 +204,7 @@ impl jobs::Runner for TaskRunner {
             references: order.references,
             is_small: self.worker.node_bytes() < order.takers_memory_bytes,
             client: Client::new(self.worker.clone(), Account::default()),
+            pressing: Client::new(self.worker.clone(), Account::default()),
             in_worker: Default::default(),
             begun: Mutex::default(),
             time_for_others: Mutex::default(),
@@ -219,6 +220,8 @@ struct OpenPlan {
     is_small: bool,
     /// One for all the job's tasks, so that each does not come in as a new and small query.
     client: Client,
+    /// Parts and relays do come in as one, and so go before scans. They are brief, and the whole job waits for them.
+    pressing: Client,
     in_worker: tokio::sync::Mutex<Option<Held<Arc<StagedPlan>>>>,
     /// The tasks that this node has begun as a whole.
     begun: Mutex<BTreeSet<TaskId>>,
@@ -277,8 +280,10 @@ impl OpenPlan {
             && self.staged.stages()[stage].has_parts
             && self.staged.cached_bytes(stage, index) > self.staged.sizes.task_bytes.start
             && self.begun.lock().insert(task);
+        let is_pressing = assignment.part.is_some() || self.staged.stages()[stage].relay.is_some();
+        let client = if is_pressing { &self.pressing } else { &self.client };
         let (outcome, for_others) =
-            self.client.call(RunTask { staged, assignment, effort, needs_card }).await?;
+            client.call(RunTask { staged, assignment, effort, needs_card }).await?;
         // Two tasks that run together see the same time pass.
         let mut clock = self.time_for_others.lock();
         *clock = (*clock).max(before + for_others);
@@ -336,28 +341,35 @@ impl Plan for OpenPlan {
             && sizes.homes.iter().chain(&sizes.away).any(|home| home.node == node)
     }
 
+    fn has_eased(&self, node: u64) -> bool {
+        self.staged.sizes.homes.iter().any(|home| home.node == node && home.is_eased)
+    }
+
     fn combine(&self, whole: &Assignment, results: &[Bytes]) -> Result<Bytes, Fault> {
         let output = Output::of_parts(&whole.output_prefix, results);
         output.map(|it| it.encode()).map_err(|error| Fault::Node(error.to_string()))
     }
 
     async fn activity(&self) -> Option<jobs::Activity> {
-        self.client.call(ReadActivity).await.ok()
+        let both =
+            tokio::try_join!(self.client.call(ReadActivity), self.pressing.call(ReadActivity));
+        both.ok().map(|(own, pressing)| own + pressing)
     }
 
     fn usage(&self) -> jobs::Usage {
-        let (profile, ms) = (self.client.account().profile(), |it: Duration| it.as_millis() as u64);
-        let computing = profile.computing();
+        let profiles = [&self.client, &self.pressing].map(|client| client.account().profile());
+        let sum = |part: &dyn Fn(&Profile) -> u64| profiles.iter().map(part).sum();
+        let ms = |time: fn(&Profile) -> Duration| sum(&|it| time(it).as_millis() as u64);
         jobs::Usage {
-            computing_ms: ms(computing),
-            awaiting_core_ms: ms(profile.running.saturating_sub(computing) + profile.preempted),
-            disk_ms: ms(profile.disk),
-            fetching_ms: ms(profile.fetch),
-            sending_ms: ms(profile.send),
+            computing_ms: ms(Profile::computing),
+            awaiting_core_ms: ms(|it| it.running.saturating_sub(it.computing()) + it.preempted),
+            disk_ms: ms(|it| it.disk),
+            fetching_ms: ms(|it| it.fetch),
+            sending_ms: ms(|it| it.send),
             waiting_ms: 0,
-            cpu_ms: ms(profile.cpu),
-            read_bytes: profile.read_bytes,
-            fetched_bytes: profile.fetched_bytes,
+            cpu_ms: ms(|it| it.cpu),
+            read_bytes: sum(&|it| it.read_bytes),
+            fetched_bytes: sum(&|it| it.fetched_bytes),
         }
     }
 
