@@ -18,6 +18,7 @@ use super::Error;
 use super::keys::{self, JobKey};
 use super::participant_set::{self, ParticipantSet};
 use super::polling::{self, Changes};
+use super::task_permits::CROWD;
 use super::worker::back_off;
 use crate::Member;
 
@@ -124,6 +125,7 @@ struct Known {
     roused_at: Option<Moment>,
     /// When this node last began a task of a query.
     queried_at: Option<Moment>,
+    crowded_until: Option<Moment>,
     /// When this was last known to be the head.
     current_at: Option<Moment>,
     /// Since when there has been no long gap between such moments.
@@ -171,9 +173,12 @@ impl Board {
         })
     }
 
-    /// How many of the open jobs somebody waits for.
-    pub(super) fn wanted(&self) -> usize {
-        self.postings().values().filter(|posting| !posting.is_forsaken()).count()
+    /// Whether a crowd of jobs is open that somebody waits for, or has been `within` so long.
+    pub(super) fn was_crowded(&self, within: Duration) -> bool {
+        self.known.read(|known| {
+            is_crowd(&known.postings)
+                || known.crowded_until.is_some_and(|at| self.env().since(at) < within)
+        })
     }
 
     pub(super) fn leave_out_of_backlog(&self, job: JobKey) {
@@ -405,6 +410,9 @@ impl Board {
                     known.sightings.entry(*job).or_insert(first).renewed_at = now;
                 }
             }
+            if is_crowd(&known.postings) {
+                known.crowded_until = Some(now);
+            }
             (known.next, known.postings) = (slot.next(), postings);
         });
     }
@@ -461,6 +469,10 @@ impl Board {
             _ => Ok(()),
         }
     }
+}
+
+fn is_crowd(postings: &Postings) -> bool {
+    postings.values().filter(|posting| !posting.is_forsaken()).count() > CROWD
 }
 
 fn apply(postings: &Postings, edits: &[Edit], slot: Slot) -> Postings {

@@ -9,12 +9,13 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use super::board::Board;
 use super::view::View;
 use super::{AttemptState, Input, Kind, TaskId};
 use crate::NodeId;
 
 /// A task lags if it takes this many times the usual time of its stage, and a margin. Less than that may be chance.
-const SLOW_FACTOR: u32 = 2;
+const SLOW_FACTOR: f64 = 2.5;
 /// A node that needs this part of the usual time for its eased share would lag again with a full one.
 const STILL_SLOW_FACTOR: f64 = 0.6;
 /// To rest a node may move its share of the data to other caches, so that takes more.
@@ -37,8 +38,8 @@ pub(super) enum Remedy {
 
 pub(super) type Laggards = BTreeMap<NodeId, Remedy>;
 
-/// Those of a job that has been answered.
-pub(super) fn of_job(view: &View) -> Laggards {
+/// Those of a job that has been answered. In a crowd of jobs, tasks are slow by the luck of their turns.
+pub(super) fn of_job(view: &View, board: &Board) -> Laggards {
     let job = &view.job;
     let of_stage = |stage| match view.is_read_whole(stage) {
         true => among(view, stage, 0..job.placement.tasks(stage)),
@@ -46,7 +47,13 @@ pub(super) fn of_job(view: &View) -> Laggards {
     };
     let tasks = (0..job.stages()).flat_map(|stage| job.tasks(stage));
     let relayed = tasks.filter_map(|task| Some(view.state(task).output()?.laggards.clone()));
-    (0..job.stages()).map(of_stage).chain(relayed).flatten().collect()
+    let was_crowded = board.was_crowded(Duration::from_millis(job.age_ms(&view.bucket)));
+    let mut laggards = Laggards::from_iter((0..job.stages()).flat_map(of_stage));
+    match was_crowded {
+        true => laggards.retain(|_, remedy| *remedy == Remedy::Rest),
+        false => laggards.extend(relayed.flatten()),
+    }
+    laggards
 }
 
 /// Those that `task` has met as a relay, and is to pass on.
@@ -88,7 +95,7 @@ fn among(view: &View, stage: usize, range: Range<usize>) -> Laggards {
             Some(AttemptState::Won) if is_shared => {
                 let slow = match view.plan.has_eased(owner.as_u64()) {
                     true => usual.mul_f64(STILL_SLOW_FACTOR),
-                    false => usual * SLOW_FACTOR + MARGIN,
+                    false => usual.mul_f64(SLOW_FACTOR) + MARGIN,
                 };
                 (!output.waited_for_link() && output.took() > slow, Remedy::Ease)
             }

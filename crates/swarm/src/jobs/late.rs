@@ -41,7 +41,7 @@ pub(super) const TIMINGS: Timings = Timings {
     look_every: (Duration::from_millis(400), Duration::from_secs(2)),
     poll_part_every: Duration::from_millis(200),
     time_to_ask: Duration::from_secs(2),
-    cheap_part: Duration::from_millis(150),
+    cheap_part: Duration::from_millis(500),
     cheap_task: Duration::from_millis(100),
 };
 

@@ -674,7 +674,7 @@ impl Handle {
         let (results, copied) = futures::join!(results, self.keep_copy());
         let results = copied.and(results)?;
         let (worker, view) = (self.jobs.worker.clone(), self.view.clone());
-        self.jobs.worker.detach(async move { worker.worker_set.judge(&view).await });
+        self.jobs.worker.detach(async move { worker.worker_set.judge(&view, &worker.board).await });
         Ok(results)
     }
 

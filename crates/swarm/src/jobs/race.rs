@@ -8,6 +8,7 @@
 //! A race is an attempt like any other, so the task's chain keeps two readers from both starting one.
 
 use std::ops::Range;
+use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::{BoxFuture, join_all};
@@ -15,7 +16,7 @@ use futures::future::{BoxFuture, join_all};
 use super::attempt::Means;
 use super::late::{Action, Peers, TIMINGS};
 use super::task::{Interest, State};
-use super::task_permits::{CROWD, Need};
+use super::task_permits::Need;
 use super::view::Pace;
 use super::work::Work;
 use super::{Input, Kind, Results, TaskId};
@@ -60,7 +61,9 @@ impl Work {
             match TIMINGS.late_at(&peers) {
                 None => more.await,
                 // In a crowd, tasks wait their turn at some nodes and not at others, and no holder has time to spare.
-                Some(at) if at <= self.env().now() && self.worker.board.wanted() > CROWD => {
+                Some(at)
+                    if at <= self.env().now() && self.worker.board.was_crowded(Duration::ZERO) =>
+                {
                     more.await;
                 }
                 Some(at) if at <= self.env().now() => break,

@@ -19,6 +19,7 @@ use chrono::{DateTime, TimeDelta, Utc};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
+use super::board::Board;
 use super::keys;
 use super::laggards::{self, Remedy};
 use super::participant_set::ParticipantSet;
@@ -136,8 +137,8 @@ impl WorkerSet {
     }
 
     /// Rests or eases the nodes that held up the job of `view`, which has been answered.
-    pub(super) async fn judge(&self, view: &View) -> Result<()> {
-        let laggards = laggards::of_job(view);
+    pub(super) async fn judge(&self, view: &View, board: &Board) -> Result<()> {
+        let laggards = laggards::of_job(view, board);
         if laggards.is_empty() {
             return Ok(());
         }
