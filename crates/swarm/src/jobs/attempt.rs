@@ -150,7 +150,7 @@ impl Run {
                 parts::run(&self.view, self.name, assignment, holders.clone()).boxed()
             }
             Means::Whole(_) if claimed.attempts.len() > 1 || owner != Some(self.name) => {
-                parts::run_if_worthwhile(&self.view, self.name, assignment).boxed()
+                parts::take_over(&self.view, self.name, assignment).boxed()
             }
             Means::Whole(_) => self.view.plan.run(assignment),
         };

@@ -27,10 +27,8 @@ pub(super) struct Timings {
     pub(super) poll_part_every: Duration,
     /// About how long it takes to ask for a part and get it.
     pub(super) time_to_ask: Duration,
-    /// A part that can be fetched in this long costs the link too little to wait for those who have it.
-    pub(super) cheap_part: Duration,
-    /// A task that can be fetched in this long is not worth asking for.
-    pub(super) cheap_task: Duration,
+    /// What can be fetched in this long costs the link too little to wait for those who have it.
+    pub(super) cheap_fetch: Duration,
 }
 
 pub(super) const TIMINGS: Timings = Timings {
@@ -41,8 +39,7 @@ pub(super) const TIMINGS: Timings = Timings {
     look_every: (Duration::from_millis(400), Duration::from_secs(2)),
     poll_part_every: Duration::from_millis(200),
     time_to_ask: Duration::from_secs(2),
-    cheap_part: Duration::from_millis(500),
-    cheap_task: Duration::from_millis(100),
+    cheap_fetch: Duration::from_millis(500),
 };
 
 /// A peer that has its output.

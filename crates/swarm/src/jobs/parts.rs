@@ -50,19 +50,29 @@ fn requests_to(view: &View, node: u64) -> Chain<Request> {
     Chain::new(view.bucket.clone(), view.job.key().part_requests(view.job.nonce, node))
 }
 
-/// Does `whole` at the node of this `name`, which has taken it over, in parts if that is quicker.
-pub(super) async fn run_if_worthwhile(
+/// Does `whole` at the node of this `name`, which has taken it over. If it is small it is fetched, and its parts are asked
+/// for only if that is slow.
+pub(super) async fn take_over(
     view: &View,
     name: NodeId,
     whole: Assignment,
 ) -> Result<Bytes, Fault> {
-    if time_to_fetch(view, whole.task, false) > TIMINGS.cheap_task {
+    let in_parts = async {
         let holders = view.plan.parts(whole.task).await;
-        if holders.iter().flatten().any(|&holder| holder != name.as_u64()) {
-            return run(view, name, whole, holders).await;
-        }
+        holders.iter().flatten().find(|&&holder| holder != name.as_u64())?;
+        Some(run(view, name, whole.clone(), holders).await)
+    };
+    if !is_cheap(view, whole.task, 1) {
+        return match in_parts.await {
+            Some(outcome) => outcome,
+            None => view.plan.run(whole).await,
+        };
     }
-    view.plan.run(whole).await
+    tokio::select! {
+        biased;
+        outcome = view.plan.run(whole.clone()) => outcome,
+        Some(Ok(result)) = view.bucket.env().sleep(TIMINGS.time_to_ask).then(|()| in_parts) => Ok(result),
+    }
 }
 
 /// Does `whole` at the node of this `name`, with the help of the `holders` of its parts.
@@ -98,7 +108,7 @@ pub(super) async fn run(
 }
 
 fn is_cheap(view: &View, task: TaskId, parts: u32) -> bool {
-    time_to_fetch(view, task, false) / parts <= TIMINGS.cheap_part
+    time_to_fetch(view, task, false) / parts <= TIMINGS.cheap_fetch
 }
 
 /// Leaves one of so many `parts` of `task` to its `holder`, and to the others who are running the task.
