@@ -29,6 +29,8 @@ const BUSY_ONE_IN: u32 = 4;
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub(super) enum Remedy {
+    /// Nothing yet. Of hundreds, a few are slow in each scan by chance, so it takes two scans to be eased.
+    Watch,
     /// It works, but slowly, and others have its data too. So it is given less.
     Ease,
     /// It is given nothing.

@@ -147,11 +147,17 @@ impl WorkerSet {
         rests.retain(|_, rest| rest.reaches(began, 3));
         let (build, before) = (view.job.build, rests.clone());
         for (node, remedy) in laggards {
-            let seconds = match rests.get(&node).filter(|rest| rest.build == build) {
-                Some(rest) if rest.remedy < remedy => SHORTEST_REST_SECONDS,
-                Some(rest) if rest.has_seen_to(view.job.submitted) => continue,
-                Some(rest) => rest.seconds.saturating_mul(2).min(LONGEST_REST_SECONDS),
-                None => SHORTEST_REST_SECONDS,
+            let earlier = rests.get(&node).filter(|rest| rest.build == build);
+            let earlier = earlier.filter(|it| it.remedy != Remedy::Watch || it.reaches(began, 1));
+            let (remedy, seconds) = match earlier {
+                None if remedy == Remedy::Ease => (Remedy::Watch, SHORTEST_REST_SECONDS),
+                Some(rest) if rest.remedy >= remedy && rest.has_seen_to(view.job.submitted) => {
+                    continue;
+                }
+                Some(rest) if rest.remedy >= remedy => {
+                    (remedy, rest.seconds.saturating_mul(2).min(LONGEST_REST_SECONDS))
+                }
+                _ => (remedy, SHORTEST_REST_SECONDS),
             };
             tracing::info!(%node, seconds, ?remedy, "a node held up a job");
             rests.insert(node, Rest { began, seconds, build, remedy });
