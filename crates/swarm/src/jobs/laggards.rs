@@ -16,8 +16,6 @@ use crate::NodeId;
 
 /// A task lags if it takes this many times the usual time of its stage, and a margin. Less than that may be chance.
 const SLOW_FACTOR: f64 = 2.5;
-/// A node that needs this part of the usual time for its eased share would lag again with a full one.
-const STILL_SLOW_FACTOR: f64 = 0.6;
 /// To rest a node may move its share of the data to other caches, so that takes more.
 const REST_FACTOR: u32 = 3;
 const MARGIN: Duration = Duration::from_millis(500);
@@ -95,10 +93,7 @@ fn among(view: &View, stage: usize, range: Range<usize>) -> Laggards {
         let (lagged, remedy) = match own_attempt.map(|attempt| attempt.state) {
             Some(AttemptState::Running) if is_shared => (true, Remedy::Ease),
             Some(AttemptState::Won) if is_shared => {
-                let slow = match view.plan.has_eased(owner.as_u64()) {
-                    true => usual.mul_f64(STILL_SLOW_FACTOR),
-                    false => usual.mul_f64(SLOW_FACTOR) + MARGIN,
-                };
+                let slow = usual.mul_f64(SLOW_FACTOR) + MARGIN;
                 (!output.waited_for_link() && output.took() > slow, Remedy::Ease)
             }
             _ if state.winner() == Some(owner) => {

@@ -153,11 +153,6 @@ pub trait Plan: Send + Sync + 'static {
         false
     }
 
-    /// Whether `node` was given less than others because it is [eased](Jobs::eased).
-    fn has_eased(&self, _node: u64) -> bool {
-        false
-    }
-
     /// The result of `whole`, given the `results` of all its [parts](Plan::parts) in order.
     fn combine(&self, _whole: &Assignment, _results: &[Bytes]) -> Result<Bytes, Fault> {
         Err(Fault::Node("the task has no parts".into()))

@@ -32,6 +32,8 @@ const IN_DEMAND_FOR: Duration = Duration::from_secs(60);
 const CURRENT_FOR: Duration = Duration::from_millis(500);
 
 const SHORTEST_REST_SECONDS: u32 = 60;
+/// An eased node takes two scans to find, and costs little if it has recovered.
+const SHORTEST_EASE_SECONDS: u32 = 240;
 const LONGEST_REST_SECONDS: u32 = 960;
 
 /// About one node in this many can be resting. If more lag, the fault is not theirs.
@@ -49,13 +51,6 @@ struct Rest {
 }
 
 impl Rest {
-    /// Whether a job that was `submitted` then adds nothing. It may have run beside the one that led to this. An eased
-    /// node goes on being judged, and one that stays slow is eased again before its time is up.
-    fn has_seen_to(self, submitted: DateTime<Utc>) -> bool {
-        let seconds = if self.remedy == Remedy::Ease { self.seconds / 2 } else { self.seconds };
-        Rest { seconds, ..self }.reaches(submitted, 1)
-    }
-
     /// Whether `time` is less than `lengths` times its length from its beginning.
     fn reaches(self, time: DateTime<Utc>, lengths: i64) -> bool {
         let seconds = self.seconds.min(LONGEST_REST_SECONDS);
@@ -151,12 +146,14 @@ impl WorkerSet {
             let earlier = earlier.filter(|it| it.remedy != Remedy::Watch || it.reaches(began, 1));
             let (remedy, seconds) = match earlier {
                 None if remedy == Remedy::Ease => (Remedy::Watch, SHORTEST_REST_SECONDS),
-                Some(rest) if rest.remedy >= remedy && rest.has_seen_to(view.job.submitted) => {
+                // Another job that ran at the same time has seen to it.
+                Some(rest) if rest.remedy >= remedy && rest.reaches(view.job.submitted, 1) => {
                     continue;
                 }
                 Some(rest) if rest.remedy >= remedy => {
                     (remedy, rest.seconds.saturating_mul(2).min(LONGEST_REST_SECONDS))
                 }
+                _ if remedy == Remedy::Ease => (remedy, SHORTEST_EASE_SECONDS),
                 _ => (remedy, SHORTEST_REST_SECONDS),
             };
             tracing::info!(%node, seconds, ?remedy, "a node held up a job");

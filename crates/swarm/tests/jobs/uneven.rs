@@ -45,7 +45,7 @@ struct Tile {
 struct Deal {
     /// The node of each board that was in the roster.
     nodes: BTreeMap<usize, u64>,
-    eased: BTreeSet<u64>,
+    eased: usize,
     /// For each task, its board and its tiles.
     tasks: Vec<(usize, Vec<Tile>)>,
     ends: Mutex<BTreeMap<usize, Moment>>,
@@ -183,10 +183,6 @@ impl Plan for Scan {
         self.deal.nodes.values().any(|&it| it == node)
     }
 
-    fn has_eased(&self, node: u64) -> bool {
-        self.deal.eased.contains(&node)
-    }
-
     fn combine(&self, whole: &Assignment, results: &[Bytes]) -> Result<Bytes, Fault> {
         self.note_end(whole.task);
         Ok(result(add(results), results.len()))
@@ -301,7 +297,13 @@ impl Farm {
         let roster = member.roster();
         let nodes = roster.nodes().iter().map(on_board).chain(present.clone());
         let nodes = BTreeMap::from_iter(nodes.map(|(board, id)| (board, id.as_u64())));
-        let weight = |board: usize| if eased.contains(&present[&board]) { 4 } else { 1 };
+        let weight = |board: usize| {
+            if eased.contains(&present[&board]) {
+                std::env::var("W").map_or(6, |it| it.parse().unwrap())
+            } else {
+                1
+            }
+        };
 
         let (boards, mut loads) =
             (Vec::from_iter(present.keys().copied()), vec![Duration::ZERO; self.nodes.len()]);
@@ -333,12 +335,7 @@ impl Farm {
             Stage { affinities: relays.map(node_of).collect(), inputs },
         ];
         let (deal, mut deals) = (
-            Arc::new(Deal {
-                nodes,
-                eased: eased.iter().map(|it| it.as_u64()).collect(),
-                tasks,
-                ends: Mutex::default(),
-            }),
+            Arc::new(Deal { nodes, eased: eased.len(), tasks, ends: Mutex::default() }),
             self.shared.deals.lock(),
         );
         let plan = result(deals.len() as u64, 0);
@@ -392,7 +389,7 @@ impl Farm {
             (after.gets - usage.gets) / count,
             (after.puts - usage.puts) / count,
             it.tiles_fetched,
-            self.shared.deals.lock().last().unwrap().eased.len(),
+            self.shared.deals.lock().last().unwrap().eased,
         );
         it
     }
@@ -405,6 +402,7 @@ async fn slow_boards_hold_up_no_scan() {
     let even = farm.ask("even", 3, 5).await;
     farm.slow_down();
     let first = farm.ask("the first to meet slow boards", 3, 1).await;
+    farm.ask("the second", 3, 1).await;
     let uneven = farm.ask("uneven", 3, 10).await;
     assert!(even.tail() < 3.0 && uneven.tail() < 3.0);
     assert!(uneven.wait() < even.wait() * 1.3 && first.wait() < even.wait() * 2.0);

@@ -341,10 +341,6 @@ impl Plan for OpenPlan {
             && sizes.homes.iter().chain(&sizes.away).any(|home| home.node == node)
     }
 
-    fn has_eased(&self, node: u64) -> bool {
-        self.staged.sizes.homes.iter().any(|home| home.node == node && home.is_eased)
-    }
-
     fn combine(&self, whole: &Assignment, results: &[Bytes]) -> Result<Bytes, Fault> {
         let output = Output::of_parts(&whole.output_prefix, results);
         output.map(|it| it.encode()).map_err(|error| Fault::Node(error.to_string()))
