@@ -43,7 +43,7 @@ pub(crate) use self::staging::{Explain, IsWorthSpreading, RunLastStep, Stage, Tr
 pub(crate) use self::stock::StockCard;
 use self::tables::{PlanWithTables, References};
 use self::tasks::TaskRunner;
-pub(crate) use self::tasks::{FindParts, OpenJob, ReadActivity, RunTask};
+pub(crate) use self::tasks::{OpenJob, ReadActivity, RunTask};
 use apiary_exec::buffers::Buffers;
 use apiary_exec::error::{Error, ErrorKind, Result};
 use apiary_exec::runtime::rewrites::{Rewrite, Rewrites};
@@ -58,6 +58,8 @@ use crate::worker::{Client, Permit, Worker};
 
 /// A task uses every thread. With two, one computes while the other waits for the store.
 const TASK_BUDGETS: usize = 2;
+
+const ZSTD_LEVEL: i32 = 3;
 
 /// Which queries a node hands to the swarm. It works on other nodes' queries regardless.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -107,10 +109,29 @@ struct Opening {
     start_time: Option<DateTime<Utc>>,
 }
 
+impl Opening {
+    /// The bytes of the opening of an `order`, and those after it.
+    fn split(order: &[u8]) -> postcard::Result<(&[u8], &[u8])> {
+        let (_, rest) = postcard::take_from_bytes::<Opening>(order)?;
+        Ok(order.split_at(order.len() - rest.len()))
+    }
+}
+
 impl Order {
+    /// Every node of the job reads these bytes, so all that follows the [`Opening`] is compressed.
+    fn encode(&self) -> Bytes {
+        let plain = postcard::to_stdvec(self).expect("a plan is plain data");
+        let (opening, rest) = Opening::split(&plain).expect("an order begins with its opening");
+        let rest = zstd::bulk::compress(rest, ZSTD_LEVEL).expect("anything compresses");
+        [opening, &rest].concat().into()
+    }
+
     fn decode(bytes: &[u8]) -> Result<Order> {
-        let unreadable = |error| Error::new(ErrorKind::Internal, format!("not a plan: {error}"));
-        postcard::from_bytes(bytes).map_err(unreadable)
+        let decode = || -> std::result::Result<Order, Box<dyn std::error::Error>> {
+            let (opening, rest) = Opening::split(bytes)?;
+            Ok(postcard::from_bytes(&[opening, &zstd::decode_all(rest)?].concat())?)
+        };
+        decode().map_err(|error| Error::new(ErrorKind::Internal, format!("not a plan: {error}")))
     }
 
     fn into_spec(self, sql: &str, pins: Vec<String>) -> Spec {
@@ -121,7 +142,7 @@ impl Order {
         Spec {
             kind: Kind::Query,
             statement: sql.to_owned(),
-            plan: Bytes::from(postcard::to_stdvec(&self).expect("a plan is plain data")),
+            plan: self.encode(),
             stages: self.staged.stages().iter().enumerate().map(stage).collect(),
             pins,
             answer_reads_pins: self.staged.answer_reads_tables,
@@ -164,6 +185,14 @@ impl Swarm {
     /// How many queries wait for leave to become jobs.
     pub(crate) fn queued(&self) -> usize {
         self.admission_class.queued()
+    }
+
+    /// About how many nodes would share a large query.
+    pub(crate) fn nodes_to_spread_over(&self) -> usize {
+        match self.spreading {
+            Spreading::Never => 1,
+            Spreading::Auto | Spreading::Always => self.member.roster().alive().count(),
+        }
     }
 
     /// Whether no other node is known.
