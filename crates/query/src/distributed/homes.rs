@@ -38,8 +38,8 @@ pub struct Home {
     pub is_eased: bool,
 }
 
-/// An eased node reads one in this many of its usual share.
-const EASED_ONE_IN: u64 = 4;
+/// An eased node reads one in this many of its usual share. It is also slow to begin a task, and gets parts to do.
+const EASED_ONE_IN: u64 = 6;
 
 /// A card that is only this slow keeps its tiles, and leaves more of them to their other holders. It is found slow
 /// in the midst of scans, which would have to download every tile that moved.

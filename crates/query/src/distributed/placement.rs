@@ -165,7 +165,7 @@ mod tests {
     }
 
     #[test]
-    fn an_eased_node_reads_a_quarter_and_no_tile_leaves_its_cards() {
+    fn an_eased_node_reads_a_sixth_and_no_tile_leaves_its_cards() {
         let (homes, tiles) = (farm(4, 20), tiles(4_000));
         let mut eased = homes.clone();
         eased[0].is_eased = true;
@@ -175,7 +175,7 @@ mod tests {
         };
         assert!(tiles.iter().zip(&readers).all(is_held));
         let loads = loads(&readers);
-        assert!((22..28).contains(&(100 * loads[&eased[0]] / loads[&eased[1]])), "{loads:?}");
+        assert!((13..20).contains(&(100 * loads[&eased[0]] / loads[&eased[1]])), "{loads:?}");
     }
 
     #[test]
