@@ -49,6 +49,7 @@ mod planner;
 mod proof;
 mod query_spec;
 mod relay;
+mod sent_packs;
 mod shared_scans;
 mod sizes;
 mod sorted_tiles;

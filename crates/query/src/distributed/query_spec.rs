@@ -20,7 +20,6 @@ use apiary_planner::catalog::PinnedTable;
 use apiary_planner::optimizer::Planning;
 use apiary_planner::optimizer::facts::{Facts, Notes};
 use apiary_planner::sql::views_among;
-use apiary_planner::summary::packs::Indexes;
 use apiary_table::Snapshot;
 use chrono::{DateTime, Utc};
 use datafusion::common::{Result, TableReference, internal_datafusion_err, not_impl_err};
@@ -30,6 +29,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Plan;
 use super::planner::{parse, plan_for_tasks};
+use super::sent_packs::SentPacks;
 use super::sizes::Sizes;
 
 /// The tables of a query, by the names that it uses.
@@ -43,9 +43,7 @@ pub(super) struct QuerySpec {
     /// What `now()` returns. Other builds read the fields up to this one, so their order must not change.
     pub(super) start_time: Option<DateTime<Utc>>,
     time_zone: TimeZone,
-    /// An `Option<Indexes>` as compressed JSON. A node holds the query specs of all the jobs that it
-    /// follows, and unpacks one only to run a task.
-    packs: Vec<u8>,
+    packs: SentPacks,
     notes: Notes,
     ruled_out: Vec<Rewrite>,
     #[serde(skip)]
@@ -81,10 +79,6 @@ pub(super) async fn snapshots_in(state: &SessionState, sql: &str) -> Result<Snap
     Ok(snapshots)
 }
 
-fn compress(packs: Option<&Indexes>) -> Result<Vec<u8>> {
-    Ok(zstd::bulk::compress(&serde_json::to_vec(&packs).expect("packs are plain data"), 1)?)
-}
-
 impl QuerySpec {
     /// Writes down all that `sql` was planned with.
     pub(super) async fn record(planning: &Planning, sql: &str) -> Result<Self> {
@@ -92,15 +86,16 @@ impl QuerySpec {
         let defaults = ConfigOptions::default().entries();
         let settings = state.config_options().entries().into_iter();
         let settings = settings.filter(|setting| !defaults.contains(setting));
+        let snapshots = snapshots_in(state, sql).await?;
         Ok(Self {
             sql: sql.to_owned(),
             settings: settings.filter_map(|setting| Some((setting.key, setting.value?))).collect(),
             time_zone: TimeZone::of(state.config_options()),
             start_time: state.execution_props().query_execution_start_time,
-            packs: compress(packs.as_ref())?,
+            packs: SentPacks::new(packs.as_ref(), &snapshots)?,
             notes: facts.notes(),
             ruled_out: Rewrites::of(state.config_options()).ruled_out(),
-            snapshots: snapshots_in(state, sql).await?.into(),
+            snapshots: snapshots.into(),
         })
     }
 
@@ -130,7 +125,8 @@ impl QuerySpec {
         let context = state.task_ctx();
         // Only the steps that are not run again would look at the clock.
         let (env, facts) = (Env::system(), Arc::new(Facts::Recalling(self.notes.clone())));
-        let planning = Planning { state, env, packs: self.packs()?, facts, keeper: None };
+        let planning =
+            Planning { state, env, packs: self.packs.open(snapshots)?, facts, keeper: None };
         let statement = parse(&self.sql, &views_among(snapshots))?;
         Ok((plan_for_tasks(planning, statement, sizes).await?, context))
     }
@@ -153,13 +149,5 @@ impl QuerySpec {
         state.mark_start_execution();
         state.execution_props_mut().query_execution_start_time = self.start_time;
         Ok(state)
-    }
-
-    fn packs(&self) -> Result<Option<Indexes>> {
-        let unreadable = |error: &dyn std::fmt::Display| {
-            internal_datafusion_err!("the packs of a staged plan cannot be read: {error}")
-        };
-        let json = zstd::decode_all(self.packs.as_slice()).map_err(|it| unreadable(&it))?;
-        serde_json::from_slice(&json).map_err(|it| unreadable(&it))
     }
 }
