@@ -69,6 +69,7 @@ Many figures were taken on a busy machine, and say so. See [where the main job s
 - [Proving that every row is counted once](proving-exactly-once.md)
 - [Scheduling without a scheduler](scheduling-without-a-scheduler.md)
 - [Stragglers, zombies and poison](stragglers-zombies-and-poison.md)
+- [Racing late tasks, easing slow boards, and addressing work to disks](racing-late-tasks.md)
 - [Any number of deaths](any-number-of-deaths.md)
 - [Rolling upgrades: a job belongs to one build](rolling-upgrades.md)
 - [Keeping tasks with their data, and resting slow nodes](keeping-tasks-at-home.md)
