@@ -125,6 +125,7 @@ Many figures were taken on a busy machine, and say so. See [where the main job s
 - [Queries full of ties](queries-full-of-ties.md)
 - [Tiles on cards, and shuffles that are left out](tiles-on-cards.md)
 - [What scans would have moved at the farm's size](scans-at-full-size.md), and [scans at a true share](scans-at-a-true-share.md)
+- [Planning a scan once](planning-once.md), with smaller jobs and more even shares
 - [Scans that still shuffled](scans-that-still-shuffled.md)
 - [Joining totals and extremes back to their rows](joining-totals-back.md)
 - [What a quantile uploads](uploads-of-quantiles.md)
