@@ -71,13 +71,15 @@ pub(super) struct Cutter<'a> {
     sizes: &'a Sizes,
     pub tables: Vec<String>,
     pub stages: Vec<Stage>,
+    /// What they came to on the node that took the query, if this is another.
+    known: &'a [Stage],
     /// The stages of the scalar subqueries that the operators at hand can refer to.
     subqueries: Vec<usize>,
 }
 
 impl<'a> Cutter<'a> {
-    pub(super) fn new(id: u64, sizes: &'a Sizes) -> Self {
-        Self { id, sizes, tables: Vec::new(), stages: Vec::new(), subqueries: Vec::new() }
+    pub(super) fn new(id: u64, sizes: &'a Sizes, known: &'a [Stage]) -> Self {
+        Self { id, sizes, tables: Vec::new(), stages: Vec::new(), known, subqueries: Vec::new() }
     }
 
     /// `plan` with marks, such that one node can run what is above the topmost exchanges.
@@ -246,9 +248,11 @@ impl<'a> Cutter<'a> {
         let rows = self.end_stage(top, route)?;
         let last = self.stages.len() - 1;
         let sets = by_time::sets_of(&operators, last)?;
-        let tiling = (!sets.is_empty()).then(|| SharedScans::of(&operators).tiling(self.sizes));
-        let Some(tiling) = tiling.flatten() else { return Ok(rows) };
-        let mending = by_time::mending(&operators, last, &tiling.starts())?;
+        let scanning = &self.stages[self.stages[last].relay.map_or(last, |relay| relay.stage)];
+        let Some(starts) = scanning.starts.as_ref().filter(|_| !sets.is_empty()) else {
+            return Ok(rows);
+        };
+        let mending = by_time::mending(&operators, last, starts)?;
         let mending =
             sliced(mending.ok_or_else(|| internal_datafusion_err!("boundaries cannot be mended"))?);
         let tasks = match sets.iter().any(|(set, ..)| *set == OPEN_GROUPS) {
@@ -280,8 +284,11 @@ impl<'a> Cutter<'a> {
         Ok(Mark::Exchange { stage: number + 1, route }.on(relay::condense(&top.plan, outputs)?))
     }
 
-    /// The stage that ends at `top`.
+    /// The next stage, which ends at `top`.
     fn stage(&self, top: &Marked) -> Result<Stage> {
+        if let Some(known) = self.known.get(self.stages.len()) {
+            return Ok(known.clone());
+        }
         let mut marks = stage_operators(&top.plan).into_iter().filter_map(Mark::of);
         let shuffled =
             marks.any(|(mark, _)| matches!(mark, Mark::Exchange { route: Route::Shuffle, .. }));
@@ -295,7 +302,9 @@ impl<'a> Cutter<'a> {
         })?;
 
         let scans = SharedScans::of(&top.plan);
-        let homes = scans.homes(self.sizes);
+        let tiling = scans.tiling(self.sizes);
+        let starts = tiling.as_ref().map(tiles::Tiling::starts);
+        let (homes, deals) = scans.deal(tiling, self.sizes);
         let scan_tasks = homes.len();
         // At worst every row below is shuffled. `tasks_needed` goes by what really is.
         let shuffle_tasks = match shuffled {
@@ -313,6 +322,8 @@ impl<'a> Cutter<'a> {
                 .any(|it| mergeable(it).is_some() || relies_on_series_order(it)),
             scan_tasks,
             homes,
+            deals,
+            starts,
             scan_bytes: scans.expected_bytes(),
             covers,
         })

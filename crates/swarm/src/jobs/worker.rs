@@ -20,7 +20,7 @@ use super::local::LocalJobs;
 use super::task_permits::TaskPermits;
 use super::view::View;
 use super::work::Work;
-use super::worker_set::WorkerSet;
+use super::worker_set::{WorkerSet, name_in};
 use super::{Assignment, Error, Fault, Kind, Plan, Runner};
 use crate::{Member, Roster};
 
@@ -235,6 +235,8 @@ impl Worker {
         let mut taken_up: BTreeMap<JobKey, Task<()>> = BTreeMap::new();
         loop {
             let postings = self.board.postings();
+            let forsaken = postings.iter().filter(|(_, posting)| posting.is_forsaken());
+            self.task_permits.put_last(forsaken.map(|(&key, _)| key).collect());
             taken_up.retain(|key, _| postings.contains_key(key));
             for &key in postings.keys() {
                 taken_up.entry(key).or_insert_with(|| self.env().spawn(self.clone().take_up(key)));
@@ -309,7 +311,7 @@ impl Worker {
             return std::future::pending().await;
         }
         let work_then_end = async {
-            let work = Work::new(self.clone(), view.clone());
+            let work = Work::new(self.clone(), view.clone(), name_in(&view, &self.member).await);
             let verdict = tokio::select! {
                 biased;
                 verdict = view.until_verdict() => verdict,

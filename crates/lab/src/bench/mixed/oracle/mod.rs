@@ -32,14 +32,16 @@ use self::scope::Probes;
 pub(super) use self::totals::Totals;
 use self::transcript::Flush;
 pub(super) use self::transcript::Transcript;
+pub use self::verdict::Verdict;
 pub(super) use self::verdict::check;
 use super::data::{Data, METRICS, SCHEMAS, Series, TABLES, Table};
+use super::text;
 use super::twin::{PLAIN_TIMES, for_the_corpus};
 use crate::Client;
 use crate::bench::dataset::Dataset;
 use crate::bench::duckdb::{self, quote};
 use crate::bench::engine::Engine;
-use crate::bench::farm::READINGS;
+use crate::bench::farm::{Millis, READINGS};
 use crate::bench::history::to_parquet;
 use crate::bench::oracle::{Acknowledged, with_versions};
 use crate::bench::questions::{Class, Query};
@@ -53,14 +55,19 @@ const AUDIT_LIMIT: Duration = Duration::from_secs(20 * 60);
 /// What a check may use.
 #[derive(Clone, Debug, clap::Args)]
 pub(super) struct Budget {
-    /// Checks answers for this long, and counts the rest
-    #[arg(long = "for", default_value = "10m", value_parser = humantime::parse_duration)]
+    /// Checks answers for this long at most, scans first, and counts the rest
+    #[arg(long = "check-for", visible_alias = "for", default_value = "10m", value_parser = humantime::parse_duration)]
     time: Duration,
     /// How long an answer may then take to be judged on all its rows, if a cheaper method differs
     #[arg(long, default_value = "10m", value_parser = humantime::parse_duration)]
     overtime: Duration,
-    /// Memory of DuckDB
-    #[arg(long, default_value = "12GiB")]
+    /// Memory of the DuckDB that checks them
+    #[arg(
+        id = "check_memory",
+        long = "check-memory",
+        value_name = "SIZE",
+        default_value = "12GiB"
+    )]
     memory: ByteSize,
 }
 
@@ -126,12 +133,14 @@ impl Oracle {
 
 /// Asks what would show a row lost or doubled, once the writers have stopped: the count of each series
 /// on each day with the sum of one reading, from the raw rows, and of all readings, from the summaries.
+/// Rows from `until` on are not counted.
 pub(super) async fn audit(
     client: &Client,
     acknowledged: Versions,
+    until: Option<Millis>,
     transcript: &Transcript,
 ) -> Result<()> {
-    let raw = &client.clone().without("summaries");
+    let raw = &client.without_any("summaries").await;
     let sums =
         TABLES[0].readings.iter().filter(|it| **it != "status").map(|it| format!("sum({it})"));
     let audits = [
@@ -140,10 +149,11 @@ pub(super) async fn audit(
         ("rows", raw, READINGS, "sensor", "sum(rssi)"),
         ("rows", raw, METRICS, "device, metric", "sum(value)"),
     ];
+    let filter = until.map(|it| format!("WHERE ts < '{}'", text(it))).unwrap_or_default();
     for (source, client, table, series, sums) in audits {
         let day = "date_trunc('day', ts)";
         let sql = format!(
-            "SELECT {series}, {day}, count(*), {sums} FROM {table} GROUP BY {series}, {day}"
+            "SELECT {series}, {day}, count(*), {sums} FROM {table} {filter} GROUP BY {series}, {day}"
         );
         let engine = Engine::Apiary(vec![client.clone()]);
         let exchange = engine.ask(Query::plain(sql), acknowledged.clone(), 0, AUDIT_LIMIT).await;
