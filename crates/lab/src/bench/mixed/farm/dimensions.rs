@@ -118,9 +118,9 @@ impl Dimensions {
                     && (0.45..=1.0).contains(&cores)
                     && all_boards * cores <= survey.cores as f64,
                 match &survey.refusal {
-                    Some(refusal) => format!(
-                        "NOT LIMITED, since this machine allows no control group: {refusal}"
-                    ),
+                    Some(refusal) => {
+                        format!("NOT LIMITED, since a control group was refused: {refusal}")
+                    }
                     None => format!(
                         "{cores} of a core for each board, where the farm's had 0.46 to 1; the machine has {}, at a load of {load}",
                         survey.cores

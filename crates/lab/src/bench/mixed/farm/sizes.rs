@@ -21,7 +21,7 @@ const TWO_READINGS: &str = "moisture,conductivity";
 /// A board of `main` or `quick` has a fifth of the true rows. With a quarter of a core, its tasks take about
 /// as long as the farm's did. journal/uneven-boards-on-one-machine.md has the figures.
 #[rustfmt::skip]
-const DEFAULTS: [(&str, [&str; 4]); 16] = [
+const DEFAULTS: [(&str, [&str; 4]); 17] = [
     ("sheds",         ["14",   "14",   "4",     "4"]),
     ("boards",        ["3",    "3",    "3",     "17"]),
     ("cores",         ["0.25", "0.25", "0.3",   "1"]),
@@ -34,10 +34,11 @@ const DEFAULTS: [(&str, [&str; 4]); 16] = [
     ("acts",          ["scans,peak,power-cut", "scans,power-cut", "scans,power-cut", "probes,corpus"]),
     ("writers",       ["300",  "300",  "30",    "300"]),
     ("users",         ["27",   "27",   "4",     "27"]),
+    ("duration",      ["2m",   "1m",   "1m",    "2m"]),
     ("lull",          ["10s",  "3s",   "3s",    "10s"]),
-    ("later",         ["60s",  "20s",  "20s",   "60s"]),
+    ("later",         ["30s",  "20s",  "20s",   "30s"]),
     ("limit",         ["90s",  "60s",  "2m",    "30s"]),
-    ("time",          ["10m",  "20s",  "20s",   "10m"]),
+    ("time",          ["4m",   "20s",  "20s",   "4m"]),
 ];
 
 /// Gives `flag` the defaults that go with `--size`.

@@ -41,7 +41,7 @@ impl Table {
             ("scan tasks have begun", marks(|it| it.began)),
             ("scan tasks have ended", marks(|it| it.ended)),
             ("(how long each of them ran)", marks(|it| it.took)),
-            ("later tasks have ended", marks(|it| it.later_ended)),
+            ("later tasks, of jobs that have any", marks(|it| it.later_ended)),
             ("the answer, from the last task", single(|it| it.answered)),
             ("the whole wait", single(|it| Some(it.wait))),
             ("the limit", single(|it| it.limit)),
