@@ -2,7 +2,7 @@
 
 [Tiles](tiles-on-cards.md) and [the answer to a lost shed](scans-at-full-size.md#a-lost-shed) had been measured only on small tables and in simulation.
 These are the first runs in which each board and link has its true share of six months: 1.9 billion rows, with two readings.
-They are of `655e372`, on 32 idle cores of an AMD EPYC, with [the documented commands](../docs/benchmarks.md#scans-at-a-true-share) and `--loaders 8 --check-for 25s`. Each act was run twice, by itself. The load took 14 minutes.
+They are of `655e372`, on 32 idle cores of an AMD EPYC, with that commit's `apiary-lab farm --dense 9d --thinned-to 30d --files 0 --only-readings moisture,conductivity --cache-size 512MiB --loaders 8 --check-for 25s`. Each act was run twice, by itself. The load took 14 minutes.
 
 | seconds | `e253b37`, by an earlier review | first run | second | aim |
 | --- | --- | --- | --- | --- |
