@@ -40,6 +40,8 @@ impl Maker for Rollups {
     type Manifest = Manifest;
     type Error = Error;
 
+    const EDITION: u32 = 1;
+
     /// Those that are summarised, and that compaction is done with or nearly.
     fn settled_files<'a>(&self, snapshot: &'a Snapshot) -> Vec<&'a DataFile> {
         let definition = snapshot.definition();

@@ -57,8 +57,8 @@ pub struct Manifest {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(crate) beat: Option<Granularity>,
     pub(crate) rollups: Vec<Rollup>,
-    /// A rollup by series and minute whose only state is the number of rows. Only a file has one.
-    #[serde(skip)]
+    /// A rollup by series and minute whose only state is the number of rows. Its parts are the very last.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(crate) counts: Option<Rollup>,
     pub latest: Option<Part>,
     /// Whether its latest rows include the last in each of its `bands`.
@@ -225,7 +225,8 @@ impl Manifest {
     fn objects(&self) -> usize {
         let histograms: usize = self.histograms.values().map(Vec::len).sum();
         let further_shards: usize = self.shards.values().map(|shards| shards.len() - 1).sum();
-        self.rollups.len() + usize::from(self.latest.is_some()) + histograms + further_shards
+        let others = usize::from(self.latest.is_some()) + usize::from(self.counts.is_some());
+        self.rollups.len() + others + histograms + further_shards
     }
 
     /// How many of its dimensions it takes to have all those `needed`, or why none will do.

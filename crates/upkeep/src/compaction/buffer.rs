@@ -11,7 +11,7 @@ use std::sync::Arc;
 use apiary_table::{Definition, Error, PackedColumn, Result};
 use arrow::array::{Array, ArrayRef, AsArray, Int64Array, RecordBatch};
 use arrow::compute::{cast, take};
-use arrow::datatypes::{DataType, Int64Type};
+use arrow::datatypes::{DataType, Int64Type, Schema};
 use arrow::row::{RowConverter, Rows, SortField};
 use foldhash::fast::RandomState;
 use hashbrown::HashTable;
@@ -39,7 +39,7 @@ pub(super) struct Buffer {
 }
 
 /// The different series among some rows, numbered as they are met.
-struct Series {
+pub(super) struct Series {
     columns: Vec<usize>,
     converter: RowConverter,
     /// The values of each, as bytes that compare as they should.
@@ -51,7 +51,33 @@ struct Series {
 }
 
 impl Series {
-    fn number(&mut self, batch: &RecordBatch) -> Result<Int64Array> {
+    /// For rows of the table `definition` that have the columns in `schema`.
+    pub(super) fn new(definition: &Definition, schema: &Schema) -> Result<Series> {
+        let columns = definition.options.series.iter().map(|name| schema.index_of(name));
+        let columns = columns.collect::<arrow::error::Result<Vec<_>>>().map_err(Error::internal)?;
+        let fields = columns.iter().map(|&it| SortField::new(schema.field(it).data_type().clone()));
+        let converter = RowConverter::new(fields.collect()).map_err(Error::internal)?;
+        Ok(Series {
+            columns,
+            keys: converter.empty_rows(0, 0),
+            converter,
+            key_bytes: 0,
+            longest_key_bytes: 0,
+            numbers: HashTable::new(),
+            hasher: RandomState::default(),
+        })
+    }
+
+    pub(super) fn count(&self) -> u64 {
+        self.keys.num_rows() as u64
+    }
+
+    /// The memory that it holds, and that sorting will need.
+    pub(super) fn size_bytes(&self) -> usize {
+        self.key_bytes + self.keys.num_rows() * BYTES_PER_SERIES
+    }
+
+    pub(super) fn number(&mut self, batch: &RecordBatch) -> Result<Int64Array> {
         if self.columns.is_empty() {
             return Ok(Int64Array::from_value(0, batch.num_rows()));
         }
@@ -101,26 +127,15 @@ impl Series {
 impl Buffer {
     pub(super) fn new(definition: &Arc<Definition>) -> Result<Buffer> {
         let (schema, time) = (definition.stored_schema(), super::time_column(definition));
-        let series = definition.options.series.iter().map(|name| schema.index_of(name));
-        let series = series.collect::<arrow::error::Result<Vec<_>>>().map_err(Error::internal)?;
-        let fields = series.iter().map(|&it| SortField::new(schema.field(it).data_type().clone()));
-        let converter = RowConverter::new(fields.collect()).map_err(Error::internal)?;
+        let series = Series::new(definition, schema)?;
         let columns = schema.fields().iter().enumerate().map(|(index, field)| {
-            let is_held = !series.contains(&index) || time == Some(index);
+            let is_held = !series.columns.contains(&index) || time == Some(index);
             is_held.then(|| PackedColumn::new(field.data_type()))
         });
         Ok(Buffer {
             definition: definition.clone(),
             columns: columns.collect(),
-            series: Series {
-                columns: series,
-                keys: converter.empty_rows(0, 0),
-                converter,
-                key_bytes: 0,
-                longest_key_bytes: 0,
-                numbers: HashTable::new(),
-                hasher: RandomState::default(),
-            },
+            series,
             series_of_row: PackedColumn::new(&DataType::Int64),
             rows: 0,
         })
@@ -140,6 +155,10 @@ impl Buffer {
         self.rows
     }
 
+    pub(super) fn series(&self) -> u64 {
+        self.series.count()
+    }
+
     /// What the values of its rows take.
     pub(super) fn packed_bytes(&self) -> usize {
         self.columns.iter().flatten().chain([&self.series_of_row]).map(|it| it.size_bytes()).sum()
@@ -147,8 +166,7 @@ impl Buffer {
 
     /// The memory that it holds, and that sorting will need.
     pub(super) fn size_bytes(&self) -> usize {
-        let of_series = self.series.key_bytes + self.series.keys.num_rows() * BYTES_PER_SERIES;
-        (self.packed_bytes() + of_series + self.rows * SORTING_BYTES_PER_ROW)
+        (self.packed_bytes() + self.series.size_bytes() + self.rows * SORTING_BYTES_PER_ROW)
             .max(self.rows * MOST_SORTING_BYTES_PER_ROW)
     }
 

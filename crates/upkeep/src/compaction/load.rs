@@ -99,7 +99,8 @@ impl Load<'_> {
             let times = buffer.seal().filter_map(|batch| definition.times_micros(&batch));
             times.for_each(|times| census.count(&times));
             let rows_per_file = sizes.cell_bytes() as f64 / bytes_per_row;
-            let outputs = census.outputs(Cut::Cells { widest_hours: None }, 1, rows_per_file);
+            let cut = Cut::Cells { widest_hours: None };
+            let outputs = census.outputs((cut, 1, rows_per_file), |_| Ok(buffer.series()))?;
             let order = Arc::new(Order::new(definition, outputs).map_err(Error::internal)?);
             let merge =
                 MergedRuns::new(order.clone(), vec![sorter::run_of(buffer, &order, sizes)])?;

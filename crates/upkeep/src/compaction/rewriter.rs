@@ -15,6 +15,7 @@ use apiary_table::{
     Compaction, Contents, Definition, Error, Incompressible, Input, Result, SortedFile,
 };
 
+use super::buffer::Series;
 use super::cut::{Census, Cut, Outputs};
 use super::order::Order;
 use super::policy::{self, Sizes};
@@ -56,7 +57,7 @@ impl Rewriter<'_> {
         let incompressible = self.step(move || Incompressible::of_inputs(contents, &schema)).await;
         let order =
             Arc::new(Order::new(self.definition.clone(), outputs).map_err(Error::internal)?);
-        let (mut runs, mut unsorted) = self.open(inputs)?;
+        let (mut runs, mut unsorted) = self.open(inputs, &order.outputs)?;
         loop {
             runs.extend(self.sort(&mut unsorted, &order, &incompressible).await?);
             let (merge_order, runs) = (order.clone(), std::mem::take(&mut runs));
@@ -104,20 +105,22 @@ impl Rewriter<'_> {
         let Some(column) = super::time_column(self.definition) else {
             return Ok(Outputs::default());
         };
-        if let Cut::Keep(span) = self.cut {
-            return Ok(Outputs::only(span));
-        }
-        let contents: Vec<_> = inputs.iter().map(Input::preview).collect();
-        let definition = self.definition.clone();
-        let census = self.step(move || take_census(contents, &definition, column)).await?;
-        Ok(census.outputs(self.cut, level, self.rows_per_file))
+        let [of_times, of_series] = [(); 2].map(|()| inputs.iter().map(Input::preview).collect());
+        let (definition, wanted) = (self.definition.clone(), (self.cut, level, self.rows_per_file));
+        let room_bytes = self.sizes.buffer_bytes();
+        let choose = move || {
+            let census = take_census(of_times, &definition, column)?;
+            census.outputs(wanted, |most| count_series(of_series, &definition, (most, room_bytes)))
+        };
+        self.step(choose).await
     }
 
     /// The inputs that are runs as they stand, and the others. Each is freed once it has been read.
-    fn open(&self, mut inputs: Vec<Input>) -> Result<(Vec<Run>, Unsorted)> {
+    fn open(&self, mut inputs: Vec<Input>, outputs: &Outputs) -> Result<(Vec<Run>, Unsorted)> {
         let most_open = self.sizes.open_files(self.definition);
-        inputs.sort_by_cached_key(|input| Reverse(self.is_run(input).then_some(input.file().rows)));
-        let runs = inputs.iter().take(most_open).take_while(|input| self.is_run(input)).count();
+        let is_run = |input: &Input| self.is_run(input, outputs);
+        inputs.sort_by_cached_key(|input| Reverse(is_run(input).then_some(input.file().rows)));
+        let runs = inputs.iter().take(most_open).take_while(|input| is_run(input)).count();
         let open = |input: Input| Ok(Box::new(input.batches()?) as Run);
         let unsorted = inputs.split_off(runs).into_iter().map(|input| {
             let weight_bytes = policy::weight_bytes(input.file(), self.definition);
@@ -160,11 +163,12 @@ impl Rewriter<'_> {
 
     /// Whether `input` is in order already, large enough to be worth keeping open, and has no rows so long
     /// that many such inputs could not be.
-    fn is_run(&self, input: &Input) -> bool {
+    fn is_run(&self, input: &Input, outputs: &Outputs) -> bool {
         let slice_minutes =
             input.file().sorted_layout(self.definition).and_then(|it| it.slice_minutes);
         policy::weight_bytes(input.file(), self.definition) >= self.sizes.run_bytes()
-            && matches!(self.cut, Cut::Keep(span) if slice_minutes == Some(span.slice_minutes()))
+            && matches!(self.cut, Cut::Keep(_))
+            && slice_minutes.is_some_and(|it| outputs.slice_minutes(0) == Some(it))
             && input.preview().longest_row_bytes() <= LONGEST_ROW_OF_A_RUN_BYTES
     }
 
@@ -190,6 +194,27 @@ fn take_census(inputs: Vec<Contents>, definition: &Definition, column: usize) ->
         }
     }
     Ok(census)
+}
+
+/// How many series `inputs` have, or `u64::MAX` if they are over the `most`, or take more than `room_bytes`.
+fn count_series(
+    inputs: Vec<Contents>,
+    definition: &Definition,
+    (most, room_bytes): (u64, usize),
+) -> Result<u64> {
+    let table = definition.stored_schema();
+    let columns = definition.options.series.iter().flat_map(|name| table.index_of(name));
+    let columns = Arc::new(table.project(&Vec::from_iter(columns)).map_err(Error::internal)?);
+    let mut series = Series::new(definition, &columns)?;
+    for input in inputs.into_iter().filter(|_| !columns.fields().is_empty()) {
+        for batch in input.batches(columns.clone())? {
+            series.number(&batch?)?;
+            if series.count() > most || series.size_bytes() > room_bytes {
+                return Ok(u64::MAX);
+            }
+        }
+    }
+    Ok(series.count())
 }
 
 /// Sorted rows on their way into files, one file at a time.
@@ -227,12 +252,10 @@ impl Writer {
         let Writer { merge, order, incompressible, expected_bytes, most_bytes, has_helper } =
             &mut self;
         let Some(output) = merge.next_output()? else { return Ok((None, None)) };
-        let span = order.outputs.span(output);
-        let (hours, slice_minutes) = (span.map(Span::hours), span.map(Span::slice_minutes));
         let mut file = SortedFile::with(
             &order.definition,
-            hours,
-            slice_minutes,
+            order.outputs.span(output).map(Span::hours),
+            order.outputs.slice_minutes(output),
             *expected_bytes,
             incompressible,
         )?;

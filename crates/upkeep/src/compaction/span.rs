@@ -76,8 +76,9 @@ impl Span {
     }
 
     /// Its files are sorted by series within slices this long, so that the ragged end of a range of
-    /// time costs a query one row group and not the whole file. There are from 12 to 24 of them.
-    pub(super) fn slice_minutes(self) -> i64 {
+    /// time costs a query one row group and not the whole file. There are from 12 to 24 of them, unless
+    /// its rows are [dense](super::cut::Census::outputs).
+    pub(super) fn usual_slice_minutes(self) -> i64 {
         match self.width_hours {
             1 | 2 => 5,
             4 => 15,
@@ -87,9 +88,9 @@ impl Span {
         }
     }
 
-    /// Which of its slices `micros` is in.
-    pub(super) fn slice_of(self, micros: i64) -> i64 {
-        (micros.div_euclid(MICROS_PER_MINUTE) - self.start_hour * 60) / self.slice_minutes()
+    /// How many of its minutes have passed at `micros`.
+    pub(super) fn minute_of(self, micros: i64) -> i64 {
+        micros.div_euclid(MICROS_PER_MINUTE) - self.start_hour * 60
     }
 
     /// The spans that contain this one, narrowest first.

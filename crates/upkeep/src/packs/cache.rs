@@ -18,7 +18,7 @@ use super::{Index, Indexes, Manifest, Pace, Pack, folder};
 
 const FRESH_FOR: Duration = Duration::from_secs(10);
 /// A large index is read again in the background, unless that was last done this long ago.
-const USABLE_FOR: Duration = Duration::from_secs(60 * 60);
+pub(super) const USABLE_FOR: Duration = Duration::from_secs(60 * 60);
 /// Any name in a query gets an entry, even if it has no table. Beyond this many, one makes way for each that comes.
 const MOST_TABLES: usize = 1024;
 

@@ -80,7 +80,7 @@ impl<M: Manifest> Pack<M> {
     }
 
     /// This pack, with each of `others` in place of the pack that has its stem.
-    fn replacing(&self, others: &BTreeMap<&str, &Pack<M>>) -> Pack<M> {
+    pub(super) fn replacing(&self, others: &BTreeMap<&str, &Pack<M>>) -> Pack<M> {
         let member = |member: &Member<M>| match member {
             Member::Pack(pack) => Member::Pack(pack.replacing(others)),
             Member::File(_) => member.clone(),

@@ -26,6 +26,9 @@ pub trait Maker: Send + Sync + 'static {
     /// Why it could not.
     type Error: Display + From<apiary_table::Error> + Send;
 
+    /// It rises whenever packs gain from being [made again](super::renewal).
+    const EDITION: u32 = 0;
+
     /// The files that are worth packing. Each must have a [span](Maker::span).
     fn settled_files<'a>(&self, snapshot: &'a Snapshot) -> Vec<&'a DataFile>;
 
@@ -139,7 +142,12 @@ impl<K: Maker> Workshop<K> {
             Some(FileChecksum::OfTail { bytes, .. }) => *bytes,
             _ => 0,
         };
+        let editions = members.iter().filter_map(|member| match member {
+            Member::Pack(pack) if pack.can_be_renewed() => Some(pack.edition),
+            _ => None,
+        });
         Ok(Pack {
+            edition: editions.fold(K::EDITION, u32::min),
             stem: parts.stem,
             made_ms: bucket.store_time().timestamp_millis(),
             checksums: parts.checksums.iter().map(|it| it.and_then(FileChecksum::of_end)).collect(),

@@ -17,6 +17,7 @@ mod closed;
 mod cumulative;
 mod making;
 mod packer;
+mod renewal;
 mod stored;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -46,6 +47,9 @@ pub struct Pack<M> {
     stem: String,
     /// When it was made, by the store's clock.
     made_ms: i64,
+    /// The [edition](Maker::EDITION) of the rules by which it was made, or any open pack below it, whichever is lower.
+    #[serde(default)]
+    edition: u32,
     /// What [identifies](apiary_table::Checksums::identify) each part. The first release kept none.
     #[serde(default)]
     checksums: Vec<Option<u32>>,
@@ -108,6 +112,7 @@ impl<M: Clone> Pack<M> {
         Pack {
             stem: self.stem.clone(),
             made_ms: self.made_ms,
+            edition: self.edition,
             checksums: self.checksums.clone(),
             tail_bytes: self.tail_bytes.clone(),
             manifest: self.manifest.clone(),
@@ -175,6 +180,10 @@ fn part_key(stem: &str, part: usize) -> String {
     format!("{stem}.{part}.parquet")
 }
 
+fn stem_of(part_key: &str) -> Option<&str> {
+    part_key.rsplitn(3, '.').nth(2)
+}
+
 fn index_key(table: &TableName) -> String {
     format!("{}/index.1", folder(table))
 }
@@ -190,7 +199,7 @@ impl<M: Manifest> Index<M> {
     /// The index of only those packs that have a part among `keys`. Each still stands for all of its files.
     #[must_use]
     pub fn of_parts<'a>(&self, keys: impl Iterator<Item = &'a str>) -> Self {
-        let stems = keys.filter_map(|key| key.rsplitn(3, '.').nth(2)).collect();
+        let stems = keys.filter_map(stem_of).collect();
         let kept = self.0.iter().flat_map(|pack| pack.keeping(&stems));
         Index(Vec::from_iter(kept.filter_map(|member| match member {
             Member::Pack(pack) => Some(pack),
@@ -224,6 +233,7 @@ mod tests {
         Pack {
             stem,
             made_ms,
+            edition: 0,
             checksums,
             tail_bytes,
             manifest: (),

@@ -17,6 +17,7 @@ use parking_lot::Mutex;
 use super::closed::{self, Closer, Views};
 use super::cumulative::{self, Tiers};
 use super::making::{Backlog, Maker, PackKind, UpkeepRunner, Workshop};
+use super::renewal::{Renewer, Rests};
 use super::stored::Stored;
 use super::{Index, Manifest, Member, Pack, folder, index_key};
 use crate::crew::Crew;
@@ -27,8 +28,6 @@ const RETRY: Duration = Duration::from_secs(60);
 const GRACES_PER_IDLE_SWEEP: u32 = 12;
 /// A node that works alone writes the index after this many, so that it loses little if it dies.
 const PACKS_PER_ROUND: usize = 8;
-/// After making cumulative packs, a node makes no more for this many times as long as those took.
-const REST_AFTER_ACCUMULATING: u32 = 4;
 
 /// How eagerly packs are made and deleted. No answer depends on it.
 #[derive(Debug, Clone, Copy)]
@@ -56,8 +55,9 @@ pub struct Packer<K: Maker> {
     pace: Pace,
     swept: Mutex<BTreeMap<TableName, LastSweep>>,
     closer: Closer,
-    /// Until when it makes no cumulative pack of a table.
-    resting_until: Mutex<BTreeMap<TableName, Moment>>,
+    renewer: Renewer,
+    /// From making cumulative packs.
+    rests: Rests,
     large_indexes: Mutex<BTreeMap<TableName, KeptIndex<K::Manifest>>>,
 }
 
@@ -126,9 +126,9 @@ impl<K: Maker> Packer<K> {
     /// Has `maker` make the packs.
     pub fn new(tables: Tables, bucket: Bucket, maker: K, pace: Pace) -> Self {
         let workshop = Arc::new(Workshop { tables, bucket, maker });
-        let (swept, resting_until, large_indexes) = Default::default();
+        let (swept, renewer, rests, large_indexes) = Default::default();
         let closer = Closer::new(workshop.bucket.clone(), workshop.maker.recent_files());
-        Packer { closer, workshop, compaction: None, pace, swept, resting_until, large_indexes }
+        Packer { closer, workshop, compaction: None, pace, swept, renewer, rests, large_indexes }
     }
 
     /// What runs this node's share of all jobs of upkeep, whether they make packs or are for `merger`.
@@ -152,6 +152,7 @@ impl<K: Maker> Packer<K> {
         let Some(views) = self.closer.views(snapshot, &index).await? else { return Ok(1) };
         let (snapshot, files) = (&views.folded, self.workshop.maker.settled_files(&views.folded));
         let (packs, cumulative) = cumulative::set_apart(index.sound(snapshot, &BTreeSet::new()));
+        let outdated: usize = packs.iter().map(|it| it.outdated(K::EDITION).len()).sum();
         let row = self.lined_up(snapshot, &files, packs);
         let (due, mut is_waiting) = self.due(&views, &row).await;
         let maker = &self.workshop.maker;
@@ -159,7 +160,7 @@ impl<K: Maker> Packer<K> {
         while !is_waiting && let Some(members) = tiers.next() {
             is_waiting = maker.is_worth_accumulating(snapshot, members);
         }
-        Ok(due.len().max(is_waiting.into()))
+        Ok(due.len().max(is_waiting.into()) + outdated)
     }
 
     /// The index of `table`. A large one is read whole only now and then, so that damage to it is noticed.
@@ -230,6 +231,7 @@ impl<K: Maker> Packer<K> {
                 (is_waiting || files.iter().any(is_new)).then_some(self.pace.rest)
             }
         };
+        let is_idle = made.iter().all(Option::is_none);
         // From the back, so that the places of the others stay as they are.
         for (group, pack) in due.into_iter().zip(made).rev() {
             if let Some(pack) = pack {
@@ -237,6 +239,10 @@ impl<K: Maker> Packer<K> {
                 row.insert(group.start, Member::Pack(Pack { members, ..pack }));
             }
         }
+        let renewal = match is_idle {
+            true => self.renewer.renew(&self.workshop, &views.for_making, &mut row).await,
+            false => None,
+        };
         // More plain packs are about to be made, as in a load, unless this was the last of them.
         let may_make = self.groups_by_height(&row).iter().all(Vec::is_empty);
         let mut tiers = Tiers::new(&self.workshop.maker, snapshot, row, cumulative);
@@ -245,7 +251,7 @@ impl<K: Maker> Packer<K> {
             Member::Pack(pack) => Some(pack),
             Member::File(_) => None,
         });
-        (Index(packs.collect()), again.or(wait))
+        (Index(packs.collect()), again.or(wait).into_iter().chain(renewal).min())
     }
 
     /// Goes through `tiers` and, if it `may_make` any, makes the packs that are due. Says when to come back for any
@@ -258,9 +264,7 @@ impl<K: Maker> Packer<K> {
     ) -> Option<Duration> {
         let Workshop { bucket, maker, .. } = &*self.workshop;
         let (began, table) = (bucket.env().now(), snapshot.name());
-        self.resting_until.lock().retain(|_, until| *until > began);
-        let resting_for = self.resting_until.lock().get(table).map(|&until| until - began);
-        let (mut wait, mut rest) = (None, None);
+        let (resting_for, mut wait) = (self.rests.left(bucket.env(), table), None);
         while let Some(members) = tiers.next() {
             if !may_make || wait.is_some() || !maker.is_worth_accumulating(snapshot, members) {
                 continue;
@@ -273,9 +277,8 @@ impl<K: Maker> Packer<K> {
                 Some(pack) => tiers.replace(pack),
                 None => wait = Some(RETRY),
             }
-            rest = wait.max(Some(bucket.env().since(began) * REST_AFTER_ACCUMULATING));
+            self.rests.begin(bucket.env(), (table, began), wait.is_some());
         }
-        self.resting_until.lock().extend(rest.map(|it| (table.clone(), bucket.env().now() + it)));
         wait
     }
 
@@ -362,8 +365,11 @@ impl<K: Maker> Packer<K> {
         };
         index.all().for_each(|pack| pack.keys().for_each(|key| keep(key, pack.made_ms)));
         let has_lost_members = !self.closer.for_each_key(table, index, keep).await?;
-        let old = listed
-            .extract_if(.., |_, written| self.age(written.timestamp_millis()) > self.pace.grace);
+        let still_read = self.renewer.still_read(env, self.pace.grace);
+        let old = listed.extract_if(.., |key, written| {
+            self.age(written.timestamp_millis()) > self.pace.grace
+                && !super::stem_of(key).is_some_and(|stem| still_read.contains(stem))
+        });
         let garbage: Vec<_> = old.map(|(key, _)| key).collect();
         if !garbage.is_empty() {
             bucket.delete(&garbage).await?;

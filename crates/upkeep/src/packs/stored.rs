@@ -114,7 +114,9 @@ impl<M: Manifest> Index<M> {
         let mut object =
             frame(&(Vec::from_iter(self.0.iter().map(|pack| &pack.stem)), self.nesting()));
         let mut packs = Vec::from_iter(self.all());
-        packs.sort_by_key(|pack| Reverse(pack.made_ms));
+        // A pack that has a new member comes with it, since a node must learn of both.
+        let newest = |pack: &Pack<M>| pack.with_all_below().iter().map(|it| it.made_ms).max();
+        packs.sort_by_cached_key(|pack| Reverse(newest(pack)));
         let record = |pack: &&Pack<M>| -> Record<M> {
             (pack.with_members(Vec::new()), pack.members.iter().map(Name::of).collect())
         };

@@ -113,7 +113,7 @@ impl Node {
         let (bucket, link) = store.connect();
         let member = Member::join(bucket.clone(), MemberConfig { site: "shed".into(), heartbeat });
         let tables = Tables::new(member.clone());
-        let packer = Packer::new(tables.clone(), bucket.clone(), Blanks, Pace::default());
+        let packer = Packer::new(tables.clone(), bucket.clone(), Blanks::<0>, Pace::default());
         let merger = Merger::new(tables.clone(), bucket, bytes, 4);
         let runners = BTreeMap::from([(Kind::Upkeep, packer.runner(merger.clone()))]);
         let jobs = Jobs::start(member.clone(), 4, runners);
@@ -133,8 +133,8 @@ impl Node {
         let Node { member, tables, merger, jobs, .. } = self;
         let bucket = member.bucket();
         let compactor = Compactor::new(member.clone(), merger.clone(), jobs.clone());
-        let packer =
-            Packer::new(tables.clone(), bucket.clone(), Blanks, Pace::default()).beside(&compactor);
+        let packer = Packer::new(tables.clone(), bucket.clone(), Blanks::<0>, Pace::default())
+            .beside(&compactor);
         let upkeep_tasks: Vec<Arc<dyn UpkeepTask>> = vec![
             Arc::new(compactor),
             Arc::new(Retention::new(tables.clone(), bucket.clone())),

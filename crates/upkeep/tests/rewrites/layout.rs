@@ -91,6 +91,32 @@ async fn a_load_in_no_order_is_cut_by_time_all_the_same() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn slices_are_minutes_where_those_have_many_rows_of_each_series() {
+    const ROWS: i64 = 420_000;
+    for (rows_a_minute, series, minutes) in
+        [(70_000, "sensor", 1), (60_000, "sensor", 5), (70_000, "id", 5)]
+    {
+        let options = [("time_column", "ts"), ("series", series)];
+        let (store, _) = farm(1, Profile::near(), 1, &options).await;
+        let mut node = Node::with_memory(&store, Some(seconds(5)), 15 * (12 << 20));
+        node.begin_upkeep();
+        // The second half joins the first, which is in order already.
+        for half in [0..ROWS / 2, ROWS / 2..ROWS] {
+            node.write(&rows_at(half, |id| Some(SPRING + id * 60 * SECOND / rows_a_minute))).await;
+            node.until_tidy(seconds(120)).await;
+        }
+        let (snapshot, audit) = (node.snapshot().await, Audit::of(&store));
+        audit.assert_holds(0..ROWS);
+        let [file] = &Vec::from_iter(snapshot.files())[..] else { panic!("{snapshot:?}") };
+        assert_eq!(file.sorted_layout(snapshot.definition()).unwrap().slice_minutes, Some(minutes));
+        let bytes = &store.contents(&file.key)[&file.key];
+        let footer = ParquetMetaDataReader::new().parse_and_finish(bytes).unwrap();
+        assert_eq!(footer.num_row_groups(), if minutes == 1 { 6 } else { 2 });
+        assert!(series == "id" || check_tags(&snapshot, &audit).len() == 1);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn times_that_are_missing_or_all_over_the_place_make_few_files() {
     let garbage = |ids| {
         rows_at(ids, |id| match id % 1_000 {

@@ -5,7 +5,9 @@ use std::sync::Arc;
 
 use apiary_bucket::sim::{Profile, SimStore};
 use apiary_table::{Alteration, DataFile, Error, Result, Snapshot};
-use apiary_upkeep::packs::{Index, Maker, Manifest, Member, Pace, Packer, Packs, PartUploader};
+use apiary_upkeep::packs::{
+    Index, Maker, Manifest, Member, Pace, Pack, Packer, Packs, PartUploader,
+};
 use apiary_upkeep::partials::{Limits, Partials};
 use apiary_upkeep::{Compactor, Upkeep, UpkeepTask};
 use async_trait::async_trait;
@@ -32,12 +34,14 @@ impl Manifest for MadeFor {
     }
 }
 
-pub(crate) struct Blanks;
+pub(crate) struct Blanks<const EDITION: u32>;
 
 #[async_trait]
-impl Maker for Blanks {
+impl<const EDITION: u32> Maker for Blanks<EDITION> {
     type Manifest = MadeFor;
     type Error = Error;
+
+    const EDITION: u32 = EDITION;
 
     fn settled_files<'a>(&self, snapshot: &'a Snapshot) -> Vec<&'a DataFile> {
         snapshot.files().map(|file| &**file).collect()
@@ -63,7 +67,7 @@ impl Maker for Blanks {
 }
 
 fn begin_packing(Node { member, tables, .. }: &Node) -> Upkeep {
-    let packer = Packer::new(tables.clone(), member.bucket().clone(), Blanks, Pace::default());
+    let packer = Packer::new(tables.clone(), member.bucket().clone(), Blanks::<0>, Pace::default());
     Upkeep::start(member.clone(), tables.clone(), vec![Arc::new(packer)])
 }
 
@@ -86,7 +90,7 @@ async fn a_part_that_lands_late_is_collected_from_an_idle_table_that_has_no_pack
 async fn a_write_calls_for_a_later_sweep_only_if_its_table_has_packs() {
     let (store, nodes) = farm(0, Profile::near(), 1, SENSOR_DATA).await;
     let (node, pace) = (&nodes[0], Pace::default());
-    let packer = Packer::new(node.tables.clone(), node.member.bucket().clone(), Blanks, pace);
+    let packer = Packer::new(node.tables.clone(), node.member.bucket().clone(), Blanks::<0>, pace);
     for (ids, packs, next_round) in [(0..1, 0, None), (1..8, 1, Some(pace.grace))] {
         for id in ids {
             node.write(&rows(id..id + 1)).await;
@@ -116,6 +120,70 @@ async fn a_pack_that_no_longer_suits_its_table_is_made_again() {
     assert!(before.len() == 1 && after.len() == 1 && before != after, "{before:?}, {after:?}");
 }
 
+/// The first part of each pack in the index. Each comes before those of its members.
+async fn packs_in_the_index(node: &Node) -> Vec<String> {
+    fn keys(pack: &Pack<MadeFor>) -> Vec<String> {
+        let below = pack.members.iter().flat_map(|member| match member {
+            Member::Pack(pack) => keys(pack),
+            Member::File(_) => Vec::new(),
+        });
+        [pack.key(0)].into_iter().chain(below).collect()
+    }
+    let object = node.member.bucket().get("packs/readings/index.1").await.unwrap().unwrap();
+    Index::decode(&object.bytes).unwrap().0.iter().flat_map(keys).collect()
+}
+
+#[tokio::test(start_paused = true)]
+async fn outdated_packs_are_made_again_one_by_one_with_rests_and_stay_for_old_indexes() {
+    let (store, nodes) = farm(0, Profile::near(), 1, SENSOR_DATA).await;
+    let (node, pace) = (&nodes[0], Pace { fan_in: 2, ..Pace::default() });
+    let (tables, bucket) = (&node.tables, node.member.bucket());
+    let earlier = Packer::new(tables.clone(), bucket.clone(), Blanks::<0>, pace);
+    for id in 0..6 {
+        node.write(&rows(id..id + 1)).await;
+    }
+    sleep(seconds(400)).await;
+    let snapshot = node.snapshot().await;
+    while earlier.pending(&snapshot).await.unwrap() > 0 {
+        earlier.tend(&readings()).await.unwrap();
+    }
+    let old = packs_in_the_index(node).await;
+
+    let packer = Packer::new(tables.clone(), bucket.clone(), Blanks::<1>, pace);
+    assert_eq!((old.len(), packer.pending(&snapshot).await.unwrap()), (4, 4));
+    for left in (0..4).rev() {
+        let rest = packer.tend(&readings()).await.unwrap().at_latest.unwrap();
+        packer.tend(&readings()).await.unwrap();
+        let now = packs_in_the_index(node).await;
+        assert_eq!((now.len(), &now[..left]), (4, &old[..left]), "one is made before each rest");
+        assert!(now[left..].iter().all(|key| !old.contains(key)));
+        sleep(rest).await;
+    }
+    assert_eq!(packer.pending(&snapshot).await.unwrap(), 0);
+    assert_eq!(node.snapshot().await.version(), snapshot.version());
+    for (pause, kept) in [(3_600, 8), (400, 4)] {
+        sleep(seconds(pause)).await;
+        packer.tend(&readings()).await.unwrap();
+        assert_eq!(parts(&store).len(), kept);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_new_pack_of_outdated_ones_is_made_again_after_them() {
+    let (_store, nodes) = farm(0, Profile::near(), 1, SENSOR_DATA).await;
+    let (node, pace) = (&nodes[0], Pace { fan_in: 2, ..Pace::default() });
+    let (tables, bucket) = (&node.tables, node.member.bucket());
+    for id in 0..4 {
+        node.write(&rows(id..id + 1)).await;
+    }
+    sleep(seconds(20)).await;
+    Packer::new(tables.clone(), bucket.clone(), Blanks::<0>, pace).tend(&readings()).await.unwrap();
+    let packer = Packer::new(tables.clone(), bucket.clone(), Blanks::<1>, pace);
+    packer.tend(&readings()).await.unwrap();
+    assert_eq!(packs_in_the_index(node).await.len(), 3);
+    assert_eq!(packer.pending(&node.snapshot().await).await.unwrap(), 3);
+}
+
 #[tokio::test(start_paused = true)]
 async fn the_swarm_packs_a_load_and_makes_no_pack_in_vain() {
     let (store, mut nodes) = farm(0, Profile::near(), 4, SENSOR_DATA).await;
@@ -124,7 +192,7 @@ async fn the_swarm_packs_a_load_and_makes_no_pack_in_vain() {
     }
     let pace = Pace { fan_in: 2, ..Pace::default() };
     let Node { member, tables, merger, jobs, .. } = &nodes[0];
-    let packer = Packer::new(tables.clone(), member.bucket().clone(), Blanks, pace)
+    let packer = Packer::new(tables.clone(), member.bucket().clone(), Blanks::<0>, pace)
         .beside(&Compactor::new(member.clone(), merger.clone(), jobs.clone()));
     sleep(seconds(60)).await;
     packer.tend(&readings()).await.unwrap();
@@ -167,7 +235,7 @@ async fn other_peoples_files_among_packs_and_partials_are_left_alone() -> Result
     }
     store.leap(seconds(100 * 24 * 60 * 60));
     member.bucket().has(theirs[0]).await?;
-    let packer = Packer::new(tables.clone(), member.bucket().clone(), Blanks, Pace::default());
+    let packer = Packer::new(tables.clone(), member.bucket().clone(), Blanks::<0>, Pace::default());
     packer.tend(&readings()).await?;
     let partials = Partials::new(member.bucket().clone(), Limits::default());
     partials.expiry(tables.clone()).tend(&readings()).await?;
@@ -258,6 +326,16 @@ async fn a_node_reads_only_the_packs_that_it_lacks_of_a_large_index() {
     let left = (3_001..3_020).map(pack_of_a_file).chain([old()]).map(|it| json!({ "pack": it }));
     assert_eq!(kilobytes_to_learn(vec![pack(4_000, "all", left.collect())]).await, 4);
     assert_eq!(kilobytes_to_learn(vec![old()]).await, 4);
+    // A pack far down is made again, below one that is older than most.
+    let beside_old = |member| {
+        let members = [1_000_000, member].map(|it| json!({ "pack": pack_of_a_file(it) }));
+        let mut early = pack(1_000_001, "early", members.into());
+        early["made_ms"] = 0.into();
+        early["members"][0]["pack"]["made_ms"] = 0.into();
+        vec![early, old()]
+    };
+    kilobytes_to_learn(beside_old(5_000)).await;
+    assert!(kilobytes_to_learn(beside_old(5_001)).await <= 68);
 }
 
 #[tokio::test(start_paused = true)]
@@ -283,7 +361,7 @@ async fn the_packer_reads_a_large_index_whole_only_once_an_hour() {
     }
     publish(&nodes[0], vec![pack_of_packs(200, "top", 0..200)]).await;
     let (snapshot, (bucket, _link)) = (nodes[0].snapshot().await, store.connect());
-    let packer = Packer::new(nodes[0].tables.clone(), bucket.clone(), Blanks, Pace::default());
+    let packer = Packer::new(nodes[0].tables.clone(), bucket.clone(), Blanks::<0>, Pace::default());
     for (pause, is_whole) in [(0, true), (10, false), (3_000, false), (1_000, true)] {
         sleep(seconds(pause)).await;
         let bytes = bucket.usage().bytes_read;

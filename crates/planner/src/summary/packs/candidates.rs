@@ -5,10 +5,6 @@ use apiary_table::Snapshot;
 
 use crate::summary::{Granularity, Histogram, Manifest, Omitted, Part, Places, Rollup, Summarised};
 
-/// Buckets of under an hour are asked for over days, so they are packed only up to this many cells.
-const MOST_FINE_CELLS: u64 = 128 << 10;
-/// Minutes are asked for over hours, which lie in few files.
-const MOST_CELLS_OF_MINUTES: u64 = 48 << 10;
 /// The times of extremes add half to a rollup, and in hours they are wanted only at the ends of a range.
 const MOST_CELLS_WITH_TIMES: u64 = 128 << 10;
 /// A pack is made again whenever one of its files is replaced, so no summary is made from more than this.
@@ -39,6 +35,8 @@ pub(super) enum Kind {
         blank: Places,
     },
     Latest,
+    /// A rollup by the minute that has only the number of rows.
+    Counts,
     Histogram {
         column: String,
         omitted: Omitted,
@@ -85,6 +83,7 @@ impl Candidate {
             let shapes = shapes(&Granularity::OF_HISTOGRAMS);
             all.extend(shapes.filter_map(|shape| Candidate::histogram(members, column, shape)));
         }
+        all.extend(Candidate::counts(members, &pack.dimensions, series));
         let most_bytes =
             if expires_next { MOST_SOURCE_BYTES_IF_EXPIRING } else { MOST_SOURCE_BYTES };
         all.retain(|it| it.source_bytes() <= most_bytes && (it.files.is_empty() || !expires_next));
@@ -100,17 +99,30 @@ impl Candidate {
         let cells: u64 = smallest.iter().map(|it| it.part.rows).sum();
         let has_extreme_times = smallest.iter().all(|it| it.has_extreme_times)
             && (granularity >= Granularity::DAY || cells <= MOST_CELLS_WITH_TIMES);
-        let most_cells = match granularity {
-            Granularity::MINUTE => MOST_CELLS_OF_MINUTES,
-            _ if granularity < Granularity::HOUR => MOST_FINE_CELLS,
-            _ => u64::MAX,
-        };
-        (cells <= most_cells).then(|| Candidate {
+        Some(Candidate {
             kind: Kind::Rollup { has_extreme_times },
             granularity,
             dimensions: dimensions.len(),
             files: Vec::new(),
             sources: sources(members, smallest.iter().map(|it| it.part)),
+        })
+    }
+
+    /// The counts by those of a pack's `dimensions` that it takes to have all of its `series`.
+    fn counts(members: &[Summarised], dimensions: &[String], series: &[String]) -> Option<Self> {
+        let dimensions = &dimensions[..=dimensions.iter().rposition(|it| series.contains(it))?];
+        let parts = members.iter().map(|Summarised { manifest, .. }| {
+            let is_fine = |it: &Rollup| it.granularity == Granularity::MINUTE;
+            let counts = manifest.counts_with(dimensions);
+            Some(counts.or_else(|| manifest.rollups_with(dimensions).find(is_fine))?.part)
+        });
+        let parts: Vec<_> = parts.collect::<Option<_>>()?;
+        members.iter().any(|it| it.manifest.counts.is_some()).then(|| Candidate {
+            kind: Kind::Counts,
+            granularity: Granularity::MINUTE,
+            dimensions: dimensions.len(),
+            files: Vec::new(),
+            sources: sources(members, parts.into_iter()),
         })
     }
 
@@ -179,7 +191,7 @@ impl Candidate {
     pub(super) fn is_redundant_in(&self, pack: &Manifest, rows: u64) -> bool {
         let does_for = |it: &Rollup| it.granularity.does_for(it.part.rows, self.granularity, rows);
         match &self.kind {
-            Kind::Latest => false,
+            Kind::Latest | Kind::Counts => false,
             Kind::MixedRollup { blank } => {
                 let kept = blank.others(&pack.dimensions[..self.dimensions]);
                 // It is worth having for a smaller saving than a coarser rollup is.
@@ -205,6 +217,7 @@ impl Candidate {
         let plain = Rollup::plain(granularity, dimensions, part);
         match &self.kind {
             Kind::Latest => pack.latest = Some(part),
+            Kind::Counts => pack.counts = Some(Rollup { mixes_bands: true, ..plain }),
             &Kind::MixedRollup { blank } => {
                 pack.rollups.push(Rollup { mixes_bands: true, blank, ..plain })
             }

@@ -74,6 +74,7 @@ impl Candidate {
                 let banded = OfRollups::new(table, pack, (granularity, keys), false)?;
                 Box::new(OfRollups { banding: Banding::default(), blank, ..banded })
             }
+            Kind::Counts => Box::new(OfCounts::new(keys)?),
             Kind::Histogram { column, .. } => {
                 Box::new(OfHistograms::new(table, pack, (granularity, keys), column)?)
             }
@@ -181,6 +182,48 @@ impl Merger for OfRollups {
     fn finish(mut self: Box<Self>) -> Result<PartWriter> {
         let mut part = PartWriter::new(0..self.cells.dimensions);
         part.write(&self.cells.take(&self.combinations)?)?;
+        Ok(part)
+    }
+}
+
+/// Counts are merged as cells that have no measures, and whose rows all have the cell's own time.
+struct OfCounts {
+    /// The keys and the number of rows.
+    schema: Schema,
+    cells: Cells,
+    combinations: Combinations,
+}
+
+impl OfCounts {
+    fn new(keys: Vec<Field>) -> Result<OfCounts> {
+        let cells = Cells::new(Granularity::MINUTE, keys, &[], false)?;
+        let schema = cells.schema().project(&Vec::from_iter(0..cells.dimensions + 2))?;
+        let combinations = Combinations::new(&schema, &Vec::from_iter(0..cells.dimensions))?;
+        Ok(OfCounts { schema, cells, combinations })
+    }
+}
+
+impl Merger for OfCounts {
+    fn schema(&self) -> &Schema {
+        &self.schema
+    }
+
+    fn capacity(&self, memory_bytes: usize) -> usize {
+        MOST_VALUES.min(memory_bytes / BYTES_PER_VALUE) / (2 * self.schema.fields().len())
+    }
+
+    fn add(&mut self, batch: RecordBatch) -> Result<usize> {
+        let time = self.cells.dimensions;
+        let cells = batch.project(&Vec::from_iter((0..time + 2).chain([time, time])))?;
+        let (runs, no_outliers) = (self.combinations.runs(&batch)?, vec![0; batch.num_rows()]);
+        self.cells.add_stored(&cells, (&runs, &no_outliers), &self.combinations)?;
+        Ok(self.cells.count())
+    }
+
+    fn finish(mut self: Box<Self>) -> Result<PartWriter> {
+        let (mut part, columns) =
+            (PartWriter::new(0..self.cells.dimensions), 0..self.schema.fields().len());
+        part.write(&self.cells.take(&self.combinations)?.project(&Vec::from_iter(columns))?)?;
         Ok(part)
     }
 }

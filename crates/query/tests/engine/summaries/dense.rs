@@ -131,7 +131,10 @@ async fn who_was_heard_from_in_each_minute_comes_from_counts() {
     ] {
         let request = Request { sql: by_minute(asked), ..Request::default() };
         let plan = check_request(&node, request).await;
-        assert_eq!(plan.contains("by 1m [mode, field, sensor]"), has_counts, "{asked}\n{plan}");
+        let counts = plan.lines().filter(|it| it.contains("by 1m [") && it.contains("sensor]"));
+        let are_packed = Vec::from_iter(counts.map(|it| it.ends_with("packed")));
+        assert_eq!(are_packed.contains(&true), has_counts, "{asked}\n{plan}");
+        assert_eq!(are_packed.contains(&false), has_counts, "{asked}\n{plan}");
     }
 }
 

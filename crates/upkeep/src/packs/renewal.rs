@@ -1,0 +1,100 @@
+//! Making the packs of an earlier [edition](Maker::EDITION) again, so that an old table gains what a new one has.
+//!
+//! One node does it, one pack at a time: the newest first, and each after those that it is made of. It rests for most of
+//! the time, since its shed's writers share its uplink. No data file is touched, and a pack serves until the index has
+//! the new one in its place.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use apiary_bucket::{Env, Moment};
+use apiary_table::{Snapshot, TableName};
+use parking_lot::Mutex;
+
+use super::cache::USABLE_FOR;
+use super::making::{Maker, PackKind, Workshop};
+use super::{Manifest, Member, Pack};
+
+/// When a node may go on with work that can wait, for each table.
+#[derive(Debug, Default)]
+pub(super) struct Rests(Mutex<BTreeMap<TableName, Moment>>);
+
+impl Rests {
+    /// A rest is this many times as long as the work before it.
+    const PER_WORK: u32 = 4;
+    const AFTER_FAILURE: Duration = Duration::from_secs(60);
+
+    /// What is left of the rest from `table`, if one is under way.
+    pub(super) fn left(&self, env: &Env, table: &TableName) -> Option<Duration> {
+        let (mut until, now) = (self.0.lock(), env.now());
+        until.retain(|_, until| *until > now);
+        until.get(table).map(|&until| until - now)
+    }
+
+    /// Begins the rest from work on `table` that `began` then, and says how long it is.
+    pub(super) fn begin(
+        &self,
+        env: &Env,
+        (table, began): (&TableName, Moment),
+        has_failed: bool,
+    ) -> Duration {
+        let least = if has_failed { Rests::AFTER_FAILURE } else { Duration::ZERO };
+        let rest = least.max(env.since(began) * Rests::PER_WORK);
+        self.0.lock().insert(table.clone(), env.now() + rest);
+        rest
+    }
+}
+
+#[derive(Debug, Default)]
+pub(super) struct Renewer {
+    rests: Rests,
+    /// The stem of each pack that has been replaced, and when. It still holds, so a node whose index is old may yet read it.
+    replaced: Mutex<BTreeMap<String, Moment>>,
+}
+
+impl Renewer {
+    /// Makes the next outdated pack of `row` again, unless it is resting. Says when to come back, if there was any.
+    pub(super) async fn renew<K: Maker>(
+        &self,
+        workshop: &Workshop<K>,
+        snapshot: &Snapshot,
+        row: &mut [Member<K::Manifest>],
+    ) -> Option<Duration> {
+        let (env, table) = (workshop.bucket.env(), snapshot.name());
+        let (top, old) = row.iter_mut().rev().find_map(|member| {
+            let Member::Pack(top) = member else { return None };
+            let old = top.outdated(K::EDITION).last().copied()?.clone();
+            Some((top, old))
+        })?;
+        if let Some(left) = self.rests.left(env, table) {
+            return Some(left);
+        }
+        let began = env.now();
+        let new = workshop.pack_or_warn(snapshot, &old.members, PackKind::Plain).await;
+        if let Some(new) = &new {
+            *top = top.replacing(&BTreeMap::from([(old.stem.as_str(), new)]));
+            self.replaced.lock().insert(old.stem, env.now());
+        }
+        Some(self.rests.begin(env, (table, began), new.is_none()))
+    }
+
+    /// The stems of the packs that must stay for now, although the index no longer names them.
+    pub(super) fn still_read(&self, env: &Env, grace: Duration) -> BTreeSet<String> {
+        let mut replaced = self.replaced.lock();
+        replaced.retain(|_, at| env.since(*at) < USABLE_FOR + grace);
+        replaced.keys().cloned().collect()
+    }
+}
+
+impl<M: Manifest> Pack<M> {
+    /// What is below a closed pack is not at hand, and a cumulative one is soon replaced anyway.
+    pub(super) fn can_be_renewed(&self) -> bool {
+        self.closed_height.is_none() && !self.is_cumulative
+    }
+
+    /// The packs at or below this one that are from before `edition`. Each comes before its members, which are in order of time.
+    pub(super) fn outdated(&self, edition: u32) -> Vec<&Pack<M>> {
+        let own = (self.can_be_renewed() && self.edition < edition).then_some(self);
+        own.into_iter().chain(self.packs().flat_map(|it| it.outdated(edition))).collect()
+    }
+}
