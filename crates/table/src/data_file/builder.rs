@@ -36,6 +36,8 @@ const SORTED_PAGE_ROWS: usize = 16 << 10;
 /// column from every one. A usual page would be a quarter of such a file.
 const SMALL_SORTED_BYTES: usize = 3 << 20;
 const SMALL_SORTED_PAGE_ROWS: usize = 4 << 10;
+/// A question about one field fetches a page for every slice, and slices of a minute are five times as many as usual.
+const PAGE_ROWS_OF_MINUTES: usize = 8 << 10;
 
 /// Builds one data file in memory.
 pub(crate) struct FileBuilder {
@@ -111,7 +113,11 @@ impl FileBuilder {
         incompressible: &Incompressible,
     ) -> Result<FileBuilder> {
         let is_small = (1..=SMALL_SORTED_BYTES).contains(&capacity_bytes);
-        let page_rows = if is_small { SMALL_SORTED_PAGE_ROWS } else { SORTED_PAGE_ROWS };
+        let page_rows = match slice_minutes {
+            _ if is_small => SMALL_SORTED_PAGE_ROWS,
+            Some(1) => PAGE_ROWS_OF_MINUTES,
+            _ => SORTED_PAGE_ROWS,
+        };
         let mut properties = incompressible
             .amend(encodings(definition.stored_schema()))
             .set_max_row_group_row_count(Some(SORTED_ROW_GROUP_ROWS))

@@ -1,14 +1,20 @@
 //! Which summaries a pack might have, and what each would be made from. Nothing is read for this.
 
-use apiary_exec::scan::{ScanFile, WantedValues};
+use apiary_exec::scan::{ScanFile, Stretches, WantedValues};
 use apiary_table::Snapshot;
 
 use crate::summary::{Granularity, Histogram, Manifest, Omitted, Part, Places, Rollup, Summarised};
 
+/// Buckets of under an hour are packed if they come to no more cells than this, or if they are [lean](Candidate::is_lean)
+/// and the pack spans no more of them than a chart shows.
+const FEW_FINE_CELLS: u64 = 128 << 10;
+const MOST_FINE_BUCKETS: u64 = 2_048;
 /// The times of extremes add half to a rollup, and in hours they are wanted only at the ends of a range.
 const MOST_CELLS_WITH_TIMES: u64 = 128 << 10;
 /// A pack is made again whenever one of its files is replaced, so no summary is made from more than this.
 const MOST_SOURCE_BYTES: u64 = 160 << 20;
+/// Lean hours and days may be made from more, since seasons of them are asked for.
+const MOST_SOURCE_BYTES_IF_LEAN: u64 = 480 << 20;
 /// The oldest pack of a table that has a `retention` is made again each time that a file expires.
 const MOST_SOURCE_BYTES_IF_EXPIRING: u64 = 16 << 20;
 /// Each reading has histograms, so those that merging hardly shrinks have a lower limit.
@@ -66,13 +72,12 @@ impl Candidate {
             Candidate::rollup(members, it)
                 .or_else(|| Candidate::rollup_from_rows(members, it, series))
         }));
-        // An hour has every error code and every value of a flag, and so several cells where most questions need one.
-        let has_codes = pack.bands.values().any(|it| !it.outlying().is_empty());
-        let prefixes = (1..=pack.dimensions.len()).rev().map(|it| &pack.dimensions[..it]);
-        for prefix in prefixes.filter(|it| it.last().is_some_and(|it| series.contains(it))) {
+        // A bucket has every error code and every value of a flag, and so several cells where most questions need one.
+        let prefixes = (0..=pack.dimensions.len()).rev().map(|it| &pack.dimensions[..it]);
+        for prefix in prefixes.filter(|it| it.last().is_none_or(|it| series.contains(it))) {
             let blank = Places::of(prefix, |it| !series.contains(it));
-            if has_codes || !blank.is_empty() {
-                let shapes = [Granularity::HOUR, Granularity::DAY].map(|it| (it, prefix));
+            if has_codes(pack) || !blank.is_empty() {
+                let shapes = Granularity::ALL.map(|it| (it, prefix));
                 all.extend(shapes.iter().filter_map(|&it| Candidate::mixed(members, it, blank)));
             }
         }
@@ -84,10 +89,35 @@ impl Candidate {
             all.extend(shapes.filter_map(|shape| Candidate::histogram(members, column, shape)));
         }
         all.extend(Candidate::counts(members, &pack.dimensions, series));
-        let most_bytes =
-            if expires_next { MOST_SOURCE_BYTES_IF_EXPIRING } else { MOST_SOURCE_BYTES };
-        all.retain(|it| it.source_bytes() <= most_bytes && (it.files.is_empty() || !expires_next));
+        let micros = Stretches::from_iter(spans().cloned()).micros();
+        all.retain(|it| it.is_affordable(it.is_lean(pack, series), micros, expires_next));
         all
+    }
+
+    /// Whether it has just one cell for each bucket and series, or field. Those serve the most questions for the fewest bytes.
+    fn is_lean(&self, pack: &Manifest, series: &[String]) -> bool {
+        match self.kind {
+            Kind::MixedRollup { .. } | Kind::Counts => true,
+            Kind::Rollup { .. } => {
+                !has_codes(pack)
+                    && pack.dimensions[..self.dimensions].iter().all(|it| series.contains(it))
+            }
+            Kind::Latest | Kind::Histogram { .. } => false,
+        }
+    }
+
+    /// Whether the objects that it spares queries are worth writing its sources again, in a pack of so many `micros`.
+    fn is_affordable(&self, is_lean: bool, micros: u64, expires_next: bool) -> bool {
+        let is_fine = self.granularity < Granularity::HOUR;
+        let most_bytes = match (expires_next, is_lean && !is_fine) {
+            (true, _) => MOST_SOURCE_BYTES_IF_EXPIRING,
+            (false, true) => MOST_SOURCE_BYTES_IF_LEAN,
+            (false, false) => MOST_SOURCE_BYTES,
+        };
+        let fits_a_chart = micros / self.granularity.micros() as u64 <= MOST_FINE_BUCKETS;
+        self.source_bytes() <= most_bytes
+            && (self.files.is_empty() || !expires_next)
+            && (!is_fine || self.source_rows() <= FEW_FINE_CELLS || is_lean && fits_a_chart)
     }
 
     pub(super) fn rollup(
@@ -230,6 +260,10 @@ impl Candidate {
             }
         }
     }
+}
+
+fn has_codes(pack: &Manifest) -> bool {
+    pack.bands.values().any(|it| !it.outlying().is_empty())
 }
 
 /// For each of `members`, the smallest rollup that has these `dimensions` and `is_adequate`.
