@@ -142,6 +142,8 @@ impl Candidate {
     fn counts(members: &[Summarised], dimensions: &[String], series: &[String]) -> Option<Self> {
         let dimensions = &dimensions[..=dimensions.iter().rposition(|it| series.contains(it))?];
         let parts = members.iter().map(|Summarised { manifest, .. }| {
+            // Counts are merged by their cells' times, of which none may be earlier than the first row.
+            manifest.begins_with_first_row.then_some(())?;
             let is_fine = |it: &Rollup| it.granularity == Granularity::MINUTE;
             let counts = manifest.counts_with(dimensions);
             Some(counts.or_else(|| manifest.rollups_with(dimensions).find(is_fine))?.part)
