@@ -139,6 +139,41 @@ async fn who_was_heard_from_in_each_minute_comes_from_counts() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn fine_buckets_come_from_packs_whatever_becomes_of_the_rows() {
+    let questions = [
+        "date_trunc('minute', ts), sensor, count(*) FROM readings",
+        "date_trunc('minute', ts), count(DISTINCT sensor) FROM readings WHERE ts >= '2026-10-24T01:00:31'",
+        "date_bin(INTERVAL '5 minutes', ts), field, avg(moisture), min(depth) FROM readings",
+        "date_bin(INTERVAL '15 minutes', ts), sensor, avg(moisture), max(ts) FROM readings WHERE field = 2",
+        "date_bin(INTERVAL '15 minutes', ts), field, avg(moisture) FROM readings WHERE moisture > -100",
+    ]
+    .map(|it| format!("SELECT {it} GROUP BY ALL"));
+    let are_exact = async |node: &Node, must_be_packed: bool| {
+        for sql in questions.iter().cloned() {
+            let plan = check_request(node, Request { sql, ..Request::default() }).await;
+            assert!(!must_be_packed || plan.contains("packed"), "{plan}");
+        }
+    };
+    let mut node = farm().await;
+    are_exact(&node, true).await;
+    for change in [
+        "INSERT INTO readings (ts, field, sensor, moisture) VALUES ('2026-10-24T01:30:01', 2, 'late', 7)",
+        "DELETE FROM readings WHERE sensor = 's2' AND ts BETWEEN '2026-10-24T01:21:00' AND '2026-10-24T01:23:30'",
+        "UPDATE readings SET moisture = 50 WHERE sensor = 's8' AND ts < '2026-10-24T01:02:00'",
+        "ALTER TABLE readings ADD COLUMN added DOUBLE",
+    ] {
+        node.ask(change).await.unwrap();
+        are_exact(&node, false).await;
+        node = pack(&node).await;
+        are_exact(&node, true).await;
+    }
+    for key in node.store.contents("packs/").keys().filter(|key| key.ends_with(".parquet")) {
+        node.bucket.put(key, "rubbish".into()).await.unwrap();
+    }
+    are_exact(&Node::start(&node.store), false).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn the_rows_before_the_latest_are_found_for_lead() {
     let node = farm().await;
     for (beside, is_found) in [
