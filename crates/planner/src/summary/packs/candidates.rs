@@ -9,6 +9,8 @@ use crate::summary::{Granularity, Histogram, Manifest, Omitted, Part, Places, Ro
 /// and the pack spans no more of them than a chart shows.
 const FEW_FINE_CELLS: u64 = 128 << 10;
 const MOST_FINE_BUCKETS: u64 = 2_048;
+/// A rollup with fewer cells is fetched whole, which costs more than a few columns of a larger one.
+const LEAST_FINE_MIXED_CELLS: u64 = 2_048;
 /// The times of extremes add half to a rollup, and in hours they are wanted only at the ends of a range.
 const MOST_CELLS_WITH_TIMES: u64 = 128 << 10;
 /// A pack is made again whenever one of its files is replaced, so no summary is made from more than this.
@@ -226,10 +228,13 @@ impl Candidate {
             Kind::Latest | Kind::Counts => false,
             Kind::MixedRollup { blank } => {
                 let kept = blank.others(&pack.dimensions[..self.dimensions]);
+                let is_read_whole =
+                    self.granularity < Granularity::HOUR && rows < LEAST_FINE_MIXED_CELLS;
                 // It is worth having for a smaller saving than a coarser rollup is.
                 pack.rollups_with(kept).any(|it| {
                     let cells = if it.mixes_bands { it.part.rows } else { 2 * it.part.rows };
                     it.granularity.does_for(cells, self.granularity, rows)
+                        || is_read_whole && it.granularity <= self.granularity
                 })
             }
             &Kind::Rollup { has_extreme_times } => pack
