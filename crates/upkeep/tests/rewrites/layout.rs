@@ -98,7 +98,7 @@ async fn slices_are_minutes_where_those_have_many_rows_of_each_series() {
     {
         let options = [("time_column", "ts"), ("series", series)];
         let (store, _) = farm(1, Profile::near(), 1, &options).await;
-        let mut node = Node::with_memory(&store, Some(seconds(5)), 15 * (12 << 20));
+        let mut node = Node::with_memory(&store, Some(seconds(5)), 15 * (6 << 20));
         node.begin_upkeep();
         // The second half joins the first, which is in order already.
         for half in [0..ROWS / 2, ROWS / 2..ROWS] {
@@ -107,7 +107,7 @@ async fn slices_are_minutes_where_those_have_many_rows_of_each_series() {
         }
         let (snapshot, audit) = (node.snapshot().await, Audit::of(&store));
         audit.assert_holds(0..ROWS);
-        let [file] = &Vec::from_iter(snapshot.files())[..] else { panic!("{snapshot:?}") };
+        let [file] = &Vec::from_iter(snapshot.files())[..] else { panic!("several files") };
         assert_eq!(file.sorted_layout(snapshot.definition()).unwrap().slice_minutes, Some(minutes));
         let bytes = &store.contents(&file.key)[&file.key];
         let footer = ParquetMetaDataReader::new().parse_and_finish(bytes).unwrap();

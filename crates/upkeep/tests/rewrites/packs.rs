@@ -34,6 +34,7 @@ impl Manifest for MadeFor {
     }
 }
 
+/// It takes ten seconds over a pack, unless its edition is 0.
 pub(crate) struct Blanks<const EDITION: u32>;
 
 #[async_trait]
@@ -61,6 +62,7 @@ impl<const EDITION: u32> Maker for Blanks<EDITION> {
         parts: &mut PartUploader,
     ) -> Result<MadeFor> {
         assert!(members.iter().all(|member| self.span(snapshot, member).is_some()));
+        sleep(seconds(10) * EDITION).await;
         parts.upload(vec![Bytes::new()]).await?;
         Ok(MadeFor::of(snapshot))
     }
@@ -154,6 +156,7 @@ async fn outdated_packs_are_made_again_one_by_one_with_rests_and_stay_for_old_in
     for left in (0..4).rev() {
         let rest = packer.tend(&readings()).await.unwrap().at_latest.unwrap();
         packer.tend(&readings()).await.unwrap();
+        assert!(rest >= seconds(40), "{rest:?}");
         let now = packs_in_the_index(node).await;
         assert_eq!((now.len(), &now[..left]), (4, &old[..left]), "one is made before each rest");
         assert!(now[left..].iter().all(|key| !old.contains(key)));
