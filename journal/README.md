@@ -40,6 +40,7 @@ Many figures were taken on a busy machine, and say so. See [where the main job s
 
 **Questions**
 - [Exact summaries](summaries.md), and [packs of them](packs.md)
+- [Slices of a minute, and packs of every grain](finishing-the-pyramid.md)
 - [Summaries that know values](histograms.md)
 - [How many questions need no raw scan](fewer-raw-scans.md)
 - [One sensor's six months, over a thin link](one-sensor.md)
