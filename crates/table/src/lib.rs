@@ -46,12 +46,13 @@ pub use column_names::{BoundColumn, ColumnNames};
 pub use commit::withheld::withholding;
 pub use data_file::{
     Checksums, Contents, DataFile, FileChecksum, FileTags, Incompressible, PageFilters,
-    ParquetWriter, SortedLayout, Summaries, Summariser, ValueFilter, ValueSizes, WholeChecksum,
-    encodings, row_bytes,
+    ParquetWriter, ParsedTags, SortedLayout, Summaries, Summariser, ValueFilter, ValueSizes,
+    WholeChecksum, encodings, row_bytes,
 };
 pub use definition::{
     Alteration, ColumnChange, Definition, KEY_NAME, MOST_COLUMN_NAME_BYTES, MOST_COLUMNS,
-    NANOS_COLUMN, NewKey, TableOptions, check_columns, check_definition, is_banned_in_column_name,
+    NANOS_COLUMN, NewKey, Provenance, TableOptions, check_columns, check_definition,
+    is_banned_in_column_name,
 };
 pub use delta::schema::{
     declared_for_lines, declared_with_second_digits, declared_with_time_zone,
