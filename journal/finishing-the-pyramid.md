@@ -17,7 +17,25 @@ Each answer was compared with that of `49dae4aa` on the same rows, and none diff
 - *A day* is the farm's slice of six months with 26 dense hours, as `49dae4aa` loaded it, before and after its newest 19 packs were made again. Its files keep their slices, so it shows the packs alone. Periods were shortened to lie in the dense hours.
 - *Six hours* is `history load --span 6h` by each build. It has three packs of one height, so it shows mostly the slices.
 
-FIGURES
+| routine questions | n | MB: median | mean | p90 | worst | requests: median | p90 | worst |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| a day, before | 110 | 1.40 | 2.26 | 4.8 | 20 | 24 | 59 | 365 |
+| with the packs | | 1.37 | 2.35 | 4.9 | 20 | 22 | 52 | 321 |
+| six hours, before | 102 | 1.05 | 2.20 | 4.4 | 21 | 22 | 39 | 101 |
+| with slices and packs | | 1.03 | **1.46** | **2.2** | 12 | 20 | 44 | 102 |
+
+Raw rows fell from 1.77 MB to 0.89 on average. Look-ups (0.7 MB, 16 requests) did not change, nor did value questions by the packs.
+**All these figures are from before [small rollups were left out](#what-went-wrong),** and were not taken again.
+
+One farm run of each build, with `--dense 5h --thinned-to 1h --files 0 --sheds 1 --gateways 2 --asked-every 17s`, **shows no gain at the median.** Most of its ends lie in thinned files or in the newest ones.
+DuckDB checked 87 and 88 answers, and none was wrong. `last-five-minutes-peak/2` timed out in both: it reads the minutes of the whole history.
+
+| medians: rounds, requests, MB | before | after |
+| --- | --- | --- |
+| look-up | 4, 86, 1.1 | 4, 89, 1.2 |
+| routine | 4, 102, 1.8 | 4, 98, 1.7 |
+| value | 5, 130, 3.9 | 5, 120, 3.8 |
+| dashboard | 7, 305, 6.5 | 6, 321, 6.2 |
 
 ## Slices
 
@@ -47,8 +65,8 @@ A merge decides from its census of times. A minute is a slice if half of the spa
 
 ## Packs
 
-Bands and flags multiply cells: two times by sensor, and five to eight times by field. So it is the *lean* rollups, with one cell for a bucket and a series, that climb: fine ones while the pack spans 2,048 of their buckets,
-and hours and days while they are made from 480 MiB. Counts are packed by the same rule.
+Bands and flags multiply cells: two times by sensor, and five to eight times by field. So it is the *lean* rollups, with one cell for a bucket and a series, that climb, while the pack spans 2,048 of their buckets.
+Counts are packed by the same rule.
 
 | a pack of 16 hours gains | cells | MB | shards |
 | --- | --- | --- | --- |
@@ -57,7 +75,6 @@ and hours and days while they are made from 480 MiB. Counts are packed by the sa
 | counts | 2.4 million | 1.3 | 6 |
 
 One sensor's day by five minutes went from 24 objects, 60 requests and 1.8 MB of packs to 5, 20 and 0.35. A field's probes by five minutes went from 11, 44 and 1.5 to 5, 21 and 0.4.
-Hours by sensor should now reach packs of six weeks, at about 330 MB of sources. **No table that long and dense was made, so that is arithmetic.**
 
 | cost, at the farm's density | before | after |
 | --- | --- | --- |
@@ -68,8 +85,10 @@ Hours by sensor should now reach packs of six weeks, at about 330 MB of sources.
 
 The index of six months may thus grow by half, less whatever the shards' filters of neighbouring packs have in common. A node reads it whole only when it starts.
 
-**A large field no longer spoils the shards.** They go by the first dimension in which no value is too large for one. The largest field would soon have been, and shards by sensor each have every field, and are each merged from every page of their sources.
-A value may now have up to four shards, which go by time.
+A node of 256 MiB loaded a dense hour and made two packs, with a peak of 209 MiB.
+
+**Hours by sensor do not climb further.** Six weeks of them are about 330 MB, in which the largest field is too large for a shard. The shards would then go by sensor, so each would have every field, and be merged from every page of its sources.
+Commit 10af670d raised their limit to 480 MiB, and let a value have up to four shards. Its test had right answers, but did not find that field in two to five shards. We did not learn why, and took both changes out.
 
 ### What went wrong
 
@@ -80,7 +99,7 @@ A value may now have up to four shards, which go by time.
 ## Old buckets
 
 A pack has an *edition*, and the node that tends the table makes older ones again, one at a time, and rests four times as long. Sharing that with the swarm would be quicker, but every board would read the jobs.
-On the slice of a day, 19 packs were made again and no data file was written. Six months of the farm have 2,500 packs, which we reckon at two to five days, with the newest first.
+On the slice of a day, 19 packs were made again and no data file was written. The node was restarted after most of them, to skip the rests. Six months of the farm have 2,500 packs, which we reckon at a week or more on a rural uplink, with the newest first.
 
 - A replaced pack still holds, unlike one whose files have gone. A seldom-asked board would have found its parts deleted, and dropped its whole index. So they stay for as long as an index may be used. If the node restarts meanwhile they go early, which costs only time.
 - The index describes the newest packs first. A new pack far down changes the members of old ones above it, so each board would have read the whole index for each. Those now move to the front with it.

@@ -15,8 +15,6 @@ const LEAST_FINE_MIXED_CELLS: u64 = 2_048;
 const MOST_CELLS_WITH_TIMES: u64 = 128 << 10;
 /// A pack is made again whenever one of its files is replaced, so no summary is made from more than this.
 const MOST_SOURCE_BYTES: u64 = 160 << 20;
-/// Lean hours and days may be made from more, since seasons of them are asked for.
-const MOST_SOURCE_BYTES_IF_LEAN: u64 = 480 << 20;
 /// The oldest pack of a table that has a `retention` is made again each time that a file expires.
 const MOST_SOURCE_BYTES_IF_EXPIRING: u64 = 16 << 20;
 /// Each reading has histograms, so those that merging hardly shrinks have a lower limit.
@@ -111,11 +109,8 @@ impl Candidate {
     /// Whether the objects that it spares queries are worth writing its sources again, in a pack of so many `micros`.
     fn is_affordable(&self, is_lean: bool, micros: u64, expires_next: bool) -> bool {
         let is_fine = self.granularity < Granularity::HOUR;
-        let most_bytes = match (expires_next, is_lean && !is_fine) {
-            (true, _) => MOST_SOURCE_BYTES_IF_EXPIRING,
-            (false, true) => MOST_SOURCE_BYTES_IF_LEAN,
-            (false, false) => MOST_SOURCE_BYTES,
-        };
+        let most_bytes =
+            if expires_next { MOST_SOURCE_BYTES_IF_EXPIRING } else { MOST_SOURCE_BYTES };
         let fits_a_chart = micros / self.granularity.micros() as u64 <= MOST_FINE_BUCKETS;
         self.source_bytes() <= most_bytes
             && (self.files.is_empty() || !expires_next)

@@ -20,11 +20,6 @@ use super::merge::read;
 
 /// The rows of a dimension that has more values are counted for a sample of those.
 const MOST_COUNTED_VALUES: usize = 16 << 10;
-/// A value may have this many shards of its own, as the largest field needs. They then go by time. Otherwise the shards would
-/// have to go by a later dimension, so that each had some of every field, and was merged from every page of its sources.
-const MOST_SHARDS_OF_A_VALUE: u64 = 4;
-/// It may not have more than one part in this many of the whole.
-const LEAST_PARTS: u64 = 6;
 
 /// The values of a text or integer column that a shard is for. The first shard has no `start`, and the last no `end`.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
@@ -129,14 +124,9 @@ async fn starts(
     weights.sort_by(|a, b| a.0.partial_cmp(&b.0).expect("the values are of one type"));
     // A sample may be a little out.
     let most = most_rows * ROWS_PER_CELL / 8 * if halvings == 0 { 8 } else { 7 };
-    let most_of_a_value = match candidate.files.is_empty() {
-        true => (candidate.source_rows() * ROWS_PER_CELL / LEAST_PARTS)
-            .clamp(most, MOST_SHARDS_OF_A_VALUE * most),
-        false => most,
-    };
     let (mut starts, mut so_far) = (Vec::new(), 0);
     for (value, weight) in weights {
-        if weight > most_of_a_value {
+        if weight > most {
             return Ok(None);
         }
         so_far += weight << halvings;

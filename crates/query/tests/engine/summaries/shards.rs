@@ -4,9 +4,9 @@ use super::packs::pack;
 use super::{check, compact_into, explain};
 use crate::{Node, store};
 
-/// Eight days of so many `sensors`, of which number `n` is in that `field`. Many empty columns make a cell so wide that
-/// a shard holds few. Sensor 7 moves every day, and sensor 8 has no field.
-async fn wide_farm(sensors: u32, field: &str) -> Node {
+/// Eight days of 120 sensors. Many empty columns make a cell so wide that a shard holds few.
+/// Sensor 7 moves every day, and sensor 8 has no field.
+async fn wide_farm() -> Node {
     let node = Node::start(&store());
     let spare: String = (0..150).map(|number| format!(", spare{number} DOUBLE")).collect();
     let create = format!(
@@ -18,10 +18,10 @@ async fn wide_farm(sensors: u32, field: &str) -> Node {
         let insert = format!(
             "INSERT INTO readings (ts, field, sensor, moisture, rssi)
              SELECT to_timestamp_seconds({day} * 86400 + step * 216 + 1),
-               CASE WHEN n = 7 THEN {day} * 7 % 30 WHEN n <> 8 THEN {field} END, 's' || n,
+               CASE WHEN n = 7 THEN {day} * 7 % 30 WHEN n <> 8 THEN n % 30 END, 's' || n,
                CASE WHEN (n * 400 + step) % 5003 = 0 THEN -999 ELSE 30 + sin(n * {day} + step) END,
                -60 - (n + step * step + {day}) % 23
-             FROM generate_series(0, {sensors} - 1) AS sensors(n), generate_series(0, 399) AS steps(step)"
+             FROM generate_series(0, 119) AS sensors(n), generate_series(0, 399) AS steps(step)"
         );
         node.ask(&insert).await.unwrap();
         compact_into(&node, Some(day * 24..day * 24 + 24)).await;
@@ -29,34 +29,23 @@ async fn wide_farm(sensors: u32, field: &str) -> Node {
     pack(&node).await
 }
 
-/// Checks the hours of the sensors that pass `filter`, and says how many shards they come from.
-async fn shards_opened(node: &Node, filter: &str) -> usize {
-    let sql = format!(
-        "SELECT date_trunc('hour', ts), sensor, count(*), avg(moisture), stddev(rssi), sum(rssi)
-         FROM readings WHERE {filter} GROUP BY 1, 2"
-    );
-    check(node, &sql).await;
-    assert_eq!(
-        explain(node, &sql).await,
-        "readings, 8 files: rollup by 1h [field, sensor], packed"
-    );
-    let plan = node.ask(&format!("EXPLAIN {sql}")).await.unwrap().concat();
-    let (_, files) = plan.split_once("(rollups), files=").unwrap();
-    files.split_once(',').unwrap().0.parse().unwrap()
-}
-
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_field_that_is_too_large_for_one_shard_has_several_and_the_others_still_have_one() {
-    let node = wide_farm(240, "CASE WHEN n >= 204 THEN 40 ELSE n % 30 END").await;
-    assert!(shards_opened(&node, "true").await >= 8);
-    assert!((2..=5).contains(&shards_opened(&node, "field = 40").await));
-    assert_eq!(shards_opened(&node, "field = 15").await, 1);
-}
-
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn shards_and_whole_spans_change_no_answer_and_one_series_opens_one_shard() {
-    let node = wide_farm(120, "n % 30").await;
-    let shards_opened_for = async |filter: &str| shards_opened(&node, filter).await;
+    let node = wide_farm().await;
+    let shards_opened_for = async |filter: &str| {
+        let sql = format!(
+            "SELECT date_trunc('hour', ts), sensor, count(*), avg(moisture), stddev(rssi), sum(rssi)
+             FROM readings WHERE {filter} GROUP BY 1, 2"
+        );
+        check(&node, &sql).await;
+        assert_eq!(
+            explain(&node, &sql).await,
+            "readings, 8 files: rollup by 1h [field, sensor], packed"
+        );
+        let plan = node.ask(&format!("EXPLAIN {sql}")).await.unwrap().concat();
+        let (_, files) = plan.split_once("(rollups), files=").unwrap();
+        files.split_once(',').unwrap().0.parse::<usize>().unwrap()
+    };
     assert!(shards_opened_for("moisture > 0").await >= 4);
     assert!(shards_opened_for("sensor = 's7'").await > 1);
     for filter in ["sensor = 's8'", "sensor = 's119'", "field = 15", "sensor = 's5x'"] {
