@@ -1,14 +1,16 @@
 //! Which summaries a pack might have, and what each would be made from. Nothing is read for this.
 
-use apiary_exec::scan::{ScanFile, WantedValues};
+use apiary_exec::scan::{ScanFile, Stretches, WantedValues};
 use apiary_table::Snapshot;
 
 use crate::summary::{Granularity, Histogram, Manifest, Omitted, Part, Places, Rollup, Summarised};
 
-/// Buckets of under an hour are asked for over days, so they are packed only up to this many cells.
-const MOST_FINE_CELLS: u64 = 128 << 10;
-/// Minutes are asked for over hours, which lie in few files.
-const MOST_CELLS_OF_MINUTES: u64 = 48 << 10;
+/// Buckets of under an hour are packed if they come to no more cells than this, or if they are [lean](Candidate::is_lean)
+/// and the pack spans no more of them than a chart shows.
+const FEW_FINE_CELLS: u64 = 128 << 10;
+const MOST_FINE_BUCKETS: u64 = 2_048;
+/// A rollup with fewer cells is fetched whole, which costs more than a few columns of a larger one.
+const LEAST_FINE_MIXED_CELLS: u64 = 2_048;
 /// The times of extremes add half to a rollup, and in hours they are wanted only at the ends of a range.
 const MOST_CELLS_WITH_TIMES: u64 = 128 << 10;
 /// A pack is made again whenever one of its files is replaced, so no summary is made from more than this.
@@ -39,6 +41,8 @@ pub(super) enum Kind {
         blank: Places,
     },
     Latest,
+    /// A rollup by the minute that has only the number of rows.
+    Counts,
     Histogram {
         column: String,
         omitted: Omitted,
@@ -68,13 +72,12 @@ impl Candidate {
             Candidate::rollup(members, it)
                 .or_else(|| Candidate::rollup_from_rows(members, it, series))
         }));
-        // An hour has every error code and every value of a flag, and so several cells where most questions need one.
-        let has_codes = pack.bands.values().any(|it| !it.outlying().is_empty());
-        let prefixes = (1..=pack.dimensions.len()).rev().map(|it| &pack.dimensions[..it]);
-        for prefix in prefixes.filter(|it| it.last().is_some_and(|it| series.contains(it))) {
+        // A bucket has every error code and every value of a flag, and so several cells where most questions need one.
+        let prefixes = (0..=pack.dimensions.len()).rev().map(|it| &pack.dimensions[..it]);
+        for prefix in prefixes.filter(|it| it.last().is_none_or(|it| series.contains(it))) {
             let blank = Places::of(prefix, |it| !series.contains(it));
-            if has_codes || !blank.is_empty() {
-                let shapes = [Granularity::HOUR, Granularity::DAY].map(|it| (it, prefix));
+            if has_codes(pack) || !blank.is_empty() {
+                let shapes = Granularity::ALL.map(|it| (it, prefix));
                 all.extend(shapes.iter().filter_map(|&it| Candidate::mixed(members, it, blank)));
             }
         }
@@ -85,10 +88,33 @@ impl Candidate {
             let shapes = shapes(&Granularity::OF_HISTOGRAMS);
             all.extend(shapes.filter_map(|shape| Candidate::histogram(members, column, shape)));
         }
+        all.extend(Candidate::counts(members, &pack.dimensions, series));
+        let micros = Stretches::from_iter(spans().cloned()).micros();
+        all.retain(|it| it.is_affordable(it.is_lean(pack, series), micros, expires_next));
+        all
+    }
+
+    /// Whether it has just one cell for each bucket and series, or field. Those serve the most questions for the fewest bytes.
+    fn is_lean(&self, pack: &Manifest, series: &[String]) -> bool {
+        match self.kind {
+            Kind::MixedRollup { .. } | Kind::Counts => true,
+            Kind::Rollup { .. } => {
+                !has_codes(pack)
+                    && pack.dimensions[..self.dimensions].iter().all(|it| series.contains(it))
+            }
+            Kind::Latest | Kind::Histogram { .. } => false,
+        }
+    }
+
+    /// Whether the objects that it spares queries are worth writing its sources again, in a pack of so many `micros`.
+    fn is_affordable(&self, is_lean: bool, micros: u64, expires_next: bool) -> bool {
+        let is_fine = self.granularity < Granularity::HOUR;
         let most_bytes =
             if expires_next { MOST_SOURCE_BYTES_IF_EXPIRING } else { MOST_SOURCE_BYTES };
-        all.retain(|it| it.source_bytes() <= most_bytes && (it.files.is_empty() || !expires_next));
-        all
+        let fits_a_chart = micros / self.granularity.micros() as u64 <= MOST_FINE_BUCKETS;
+        self.source_bytes() <= most_bytes
+            && (self.files.is_empty() || !expires_next)
+            && (!is_fine || self.source_rows() <= FEW_FINE_CELLS || is_lean && fits_a_chart)
     }
 
     pub(super) fn rollup(
@@ -100,17 +126,32 @@ impl Candidate {
         let cells: u64 = smallest.iter().map(|it| it.part.rows).sum();
         let has_extreme_times = smallest.iter().all(|it| it.has_extreme_times)
             && (granularity >= Granularity::DAY || cells <= MOST_CELLS_WITH_TIMES);
-        let most_cells = match granularity {
-            Granularity::MINUTE => MOST_CELLS_OF_MINUTES,
-            _ if granularity < Granularity::HOUR => MOST_FINE_CELLS,
-            _ => u64::MAX,
-        };
-        (cells <= most_cells).then(|| Candidate {
+        Some(Candidate {
             kind: Kind::Rollup { has_extreme_times },
             granularity,
             dimensions: dimensions.len(),
             files: Vec::new(),
             sources: sources(members, smallest.iter().map(|it| it.part)),
+        })
+    }
+
+    /// The counts by those of a pack's `dimensions` that it takes to have all of its `series`.
+    fn counts(members: &[Summarised], dimensions: &[String], series: &[String]) -> Option<Self> {
+        let dimensions = &dimensions[..=dimensions.iter().rposition(|it| series.contains(it))?];
+        let parts = members.iter().map(|Summarised { manifest, .. }| {
+            // Counts are merged by their cells' times, of which none may be earlier than the first row.
+            manifest.begins_with_first_row.then_some(())?;
+            let is_fine = |it: &Rollup| it.granularity == Granularity::MINUTE;
+            let counts = manifest.counts_with(dimensions);
+            Some(counts.or_else(|| manifest.rollups_with(dimensions).find(is_fine))?.part)
+        });
+        let parts: Vec<_> = parts.collect::<Option<_>>()?;
+        members.iter().any(|it| it.manifest.counts.is_some()).then(|| Candidate {
+            kind: Kind::Counts,
+            granularity: Granularity::MINUTE,
+            dimensions: dimensions.len(),
+            files: Vec::new(),
+            sources: sources(members, parts.into_iter()),
         })
     }
 
@@ -179,13 +220,16 @@ impl Candidate {
     pub(super) fn is_redundant_in(&self, pack: &Manifest, rows: u64) -> bool {
         let does_for = |it: &Rollup| it.granularity.does_for(it.part.rows, self.granularity, rows);
         match &self.kind {
-            Kind::Latest => false,
+            Kind::Latest | Kind::Counts => false,
             Kind::MixedRollup { blank } => {
                 let kept = blank.others(&pack.dimensions[..self.dimensions]);
+                let is_read_whole =
+                    self.granularity < Granularity::HOUR && rows < LEAST_FINE_MIXED_CELLS;
                 // It is worth having for a smaller saving than a coarser rollup is.
                 pack.rollups_with(kept).any(|it| {
                     let cells = if it.mixes_bands { it.part.rows } else { 2 * it.part.rows };
                     it.granularity.does_for(cells, self.granularity, rows)
+                        || is_read_whole && it.granularity <= self.granularity
                 })
             }
             &Kind::Rollup { has_extreme_times } => pack
@@ -205,6 +249,7 @@ impl Candidate {
         let plain = Rollup::plain(granularity, dimensions, part);
         match &self.kind {
             Kind::Latest => pack.latest = Some(part),
+            Kind::Counts => pack.counts = Some(Rollup { mixes_bands: true, ..plain }),
             &Kind::MixedRollup { blank } => {
                 pack.rollups.push(Rollup { mixes_bands: true, blank, ..plain })
             }
@@ -217,6 +262,10 @@ impl Candidate {
             }
         }
     }
+}
+
+fn has_codes(pack: &Manifest) -> bool {
+    pack.bands.values().any(|it| !it.outlying().is_empty())
 }
 
 /// For each of `members`, the smallest rollup that has these `dimensions` and `is_adequate`.
