@@ -32,7 +32,7 @@ also reopens a window that has shrunk by bad luck, and has no state. The last ro
 
 The row in bold was built, and taken out again by the commit "Leave the download window as it was", which can be reverted. With it `nodes_that_have_their_data_do_not_race_those_that_are_fetching_it` failed:
 a partly cold scan ran 37 attempts for 34 tasks, and fetched 1,407 MB for 1,320. We then found that it failed without the change too, with 35 attempts, since tasks had begun to record their times.
-So it is not known whether the change does harm there. Opening only in a window's first 3 s also gave 35. Try it again on the new rules for racing.
+Opening only in a window's first 3 s also gave 35. On the new rules for racing, the row in bold gave 35 and fetched 1,330 MB, so it misses that test by one attempt.
 
 ## What it costs
 
