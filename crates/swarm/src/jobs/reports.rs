@@ -36,6 +36,8 @@ const CROWDED_BYTES_PER_S: f64 = 0.7e6;
 const WORTH_A_RACE: f64 = 1.5;
 /// A node that waits for a shared link speeds up as its neighbours finish.
 const WORTH_A_RACE_FOR_THE_LINK: f64 = 3.0;
+/// Its first reports show only how its transfers gather speed.
+const REPORTS_TO_SETTLE: u64 = 3;
 /// Work whose end cannot be foreseen is taken to need this part of the time that it has had.
 const UNFORESEEN_PART: u32 = 2;
 
@@ -61,6 +63,13 @@ struct Report {
     is_transferring: bool,
     /// False if it has only waited for parts since its last report.
     has_worked: bool,
+}
+
+/// A kind of work that a report may show.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(super) enum Doing {
+    Anything,
+    Transfers,
 }
 
 /// One node's reports on one job, and what it has read of other nodes'.
@@ -174,17 +183,18 @@ impl Reports {
         Counted(self, count)
     }
 
-    /// Resolves once `node` no longer reports work of its own. Two nodes could otherwise wait for each other's parts.
-    pub(super) async fn while_working(&self, view: &View, node: NodeId) {
-        while let Some((Report { has_worked: true, .. }, stale_at)) =
-            self.fresh_report(view, node).await
+    /// Resolves once `node` no longer reports such work of its own. Two nodes could otherwise wait for each other's parts.
+    pub(super) async fn while_doing(&self, view: &View, node: NodeId, doing: Doing) {
+        while let Some((report, stale_at)) = self.fresh_report(view, node).await
+            && report.has_worked
+            && (report.is_transferring || doing == Doing::Anything)
         {
             view.bucket.env().sleep_until(stale_at).await;
         }
     }
 
     /// Reports for `node` whenever it has had tasks in hand for long enough.
-    pub(super) async fn write<Never>(&self, view: &View, node: impl Fn() -> NodeId) -> Never {
+    pub(super) async fn write<Never>(&self, view: &View, node: NodeId) -> Never {
         let (env, mut number, mut before) = (view.bucket.env(), 0, Activity::default());
         loop {
             self.in_hand.until(|it| (it.tasks > 0).then_some(())).await;
@@ -218,7 +228,7 @@ impl Reports {
                         is_transferring,
                         has_worked,
                     };
-                    view.bucket.put_hint(&view.job.report_key(node()), &report).await.ok();
+                    view.bucket.put_hint(&view.job.report_key(node), &report).await.ok();
                 }
             };
             tokio::select! {
@@ -242,12 +252,19 @@ impl Reports {
         let Some(usual) = view.usual_time(task.stage) else { return Some(stale_at) };
         let ours = usual + time_to_fetch(view, task, report.is_transferring);
         let theirs_ms = if is_running { report.running_left_ms } else { report.all_left_ms };
-        let factor = if report.is_transferring && !view.bucket.is_near() {
-            WORTH_A_RACE_FOR_THE_LINK
-        } else {
-            WORTH_A_RACE
+        // Nothing is fetched twice if the task has not begun.
+        let factor = match is_running && report.is_transferring && !view.bucket.is_near() {
+            true if report.number < REPORTS_TO_SETTLE => return Some(stale_at),
+            true => WORTH_A_RACE_FOR_THE_LINK,
+            false => WORTH_A_RACE,
         };
         (Duration::from_millis(theirs_ms) < ours.mul_f64(factor)).then_some(stale_at)
+    }
+
+    /// Whether the report of `node` that was read last is fresh, and says that it waits for its link.
+    pub(super) fn is_transferring(&self, view: &View, node: NodeId) -> bool {
+        let seen = self.seen.lock().get(&node).copied();
+        seen.is_some_and(|(it, stale_at)| it.is_transferring && view.bucket.env().now() < stale_at)
     }
 
     async fn fresh_report(&self, view: &View, node: NodeId) -> Option<(Report, Moment)> {
@@ -284,6 +301,18 @@ impl InHand {
                 .unwrap_or(unforeseen)
                 .as_millis() as u64
         })
+    }
+}
+
+impl std::ops::Add for Activity {
+    type Output = Activity;
+
+    fn add(self, other: Activity) -> Activity {
+        Activity {
+            cpu: self.cpu + other.cpu,
+            read_bytes: self.read_bytes + other.read_bytes,
+            transferred_bytes: self.transferred_bytes + other.transferred_bytes,
+        }
     }
 }
 
