@@ -19,7 +19,7 @@ mod planning;
 pub(crate) mod pre_evaluation;
 mod ranked_limit;
 mod refine;
-mod repeatable;
+pub mod repeatable;
 pub mod running_totals;
 pub mod series_order;
 mod session;

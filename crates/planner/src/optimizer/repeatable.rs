@@ -1,10 +1,14 @@
 //! Whether a rewrite may read part of a plan a second time, or run it ahead of the query.
 
+use std::sync::Arc;
+
 use datafusion::common::Result;
 use datafusion::common::tree_node::TreeNodeRecursion;
 use datafusion::datasource::cte_worktable::CteWorkTable;
 use datafusion::datasource::source_as_provider;
 use datafusion::logical_expr::{Expr, LogicalPlan};
+use datafusion::physical_expr_common::physical_expr::is_volatile;
+use datafusion::physical_plan::ExecutionPlan;
 
 /// Whether `plan` has the same rows each time that it is read, wherever it stands. Only operators
 /// that treat each row by itself are trusted to, which also keeps a rewrite from copying its own copies.
@@ -25,6 +29,16 @@ pub(super) fn is_repeatable(plan: &LogicalPlan) -> Result<bool> {
         _ => true,
     });
     Ok(!may_vary?)
+}
+
+/// Whether `operator` may make something else of the same rows when it is run again.
+pub fn has_volatile_expressions(operator: &Arc<dyn ExecutionPlan>) -> bool {
+    let mut volatile = false;
+    let visited = operator.apply_expressions(&mut |expression| {
+        volatile |= is_volatile(expression);
+        Ok(TreeNodeRecursion::Continue)
+    });
+    volatile || visited.is_err()
 }
 
 /// Whether any expression in `plan` has a subquery, which each copy of the plan would run again.

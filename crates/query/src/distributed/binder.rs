@@ -7,6 +7,8 @@ use std::sync::Arc;
 
 use apiary_bucket::Bucket;
 use apiary_exec::scan::{ScanExec, Stretches};
+use apiary_planner::optimizer::fusion::in_turn;
+use apiary_planner::optimizer::series_order::reach_of;
 use datafusion::common::{Result, internal_datafusion_err};
 use datafusion::execution::TaskContext;
 use datafusion::physical_plan::stream::EmptyRecordBatchStream;
@@ -14,13 +16,15 @@ use datafusion::physical_plan::{
     ExecutionPlanProperties, replace_children_if_necessary as with_children,
 };
 
-use super::by_time::{self, Fork};
+use super::by_time;
 use super::exchange::Reader;
-use super::in_turn::in_turn;
+use super::fork::Fork;
+use super::halos;
 use super::input::InputExec;
+use super::islands::OPEN_GROUPS;
 use super::mark::{Mark, Route, Sharing};
 use super::output::{Kind, rows_of};
-use super::own_scans::OwnScans;
+use super::own_scans::{OwnScans, widened};
 use super::proof::{self, Checksum, Coverage, Proven};
 use super::sizes::TaskBudget;
 use super::{Plan, Relay, StagedPlan};
@@ -33,8 +37,8 @@ pub(super) struct Binder<'a> {
     bucket: &'a Bucket,
     taken_over: Coverage,
     pub scans: OwnScans<'a>,
-    /// The operators that have boundaries, by the number of their set.
-    pub forks: BTreeMap<usize, Fork>,
+    /// The operators that have boundaries, by the number of their set. A window is there once for each tile.
+    pub forks: BTreeMap<usize, Vec<Fork>>,
 }
 
 impl<'a> Binder<'a> {
@@ -97,24 +101,44 @@ impl<'a> Binder<'a> {
             }
             Mark::Islands => self.bind(input, task_budget, share),
             Mark::AllButMargins { time } => {
+                let (passed, reach) = (self.scans.margins, reach_of(input));
+                let own = reach.map_or([0; 2], |it| [it.before_micros, it.after_micros]);
+                self.scans.margins = [0, 1].map(|end| passed[end].saturating_add(own[end]));
                 let groups = self.bind_by_groups(input, u64::MAX, task_budget, share)?.into_iter();
-                let groups = groups.map(|(times, rows)| by_time::only_at(times, time, rows));
-                Ok(in_turn(groups.collect::<Result<_>>()?))
+                self.scans.margins = passed;
+                let own = |(times, rows)| by_time::only_at(widened(&times, passed), time, rows);
+                Ok(in_turn(groups.map(own).collect::<Result<_>>()?))
             }
             Mark::InTurn => {
                 let most_rows = by_time::rows_in_turn(input, &self.plan.sizes);
                 let groups = self.bind_by_groups(input, most_rows, task_budget, share)?;
                 Ok(in_turn(groups.into_iter().map(|(_, rows)| rows).collect()))
             }
-            Mark::AllButBoundaries { set } => {
+            Mark::AllButBoundaries { set: OPEN_GROUPS, .. } => {
                 let rows = self.bind(input.children()[0], task_budget, share)?;
-                let (fork, finished) = Fork::new((input, set), rows, self.scans.starts()?)?;
-                match self.forks.insert(set, fork) {
-                    None => Ok(finished),
-                    Some(_) => {
-                        Err(internal_datafusion_err!("a stage has one set of boundaries twice"))
-                    }
+                let (fork, finished) = Fork::of_open_groups(input, rows)?;
+                self.forks.entry(OPEN_GROUPS).or_default().push(fork);
+                Ok(finished)
+            }
+            Mark::AllButBoundaries { set, .. } if let Some(tile) = self.scans.tile => {
+                let (passed, stretch) =
+                    (self.scans.margins, tile.stretch(input, self.scans.margins));
+                self.scans.margins = stretch.seams.map(|it| it.map_or(0, |it| it.halo_micros));
+                let rows = self.bind(input.children()[0], task_budget, share)?;
+                self.scans.margins = passed;
+                let (fork, finished) =
+                    Fork::of_window((input, set), rows, (stretch, tile.stretch))?;
+                self.forks.entry(set).or_default().push(fork);
+                Ok(finished)
+            }
+            Mark::AllButBoundaries { .. } => {
+                let mut tiles = Vec::new();
+                for tile in self.scans.tiles(halos::widest_micros(operator))? {
+                    self.scans.tile = Some(tile);
+                    tiles.push(self.bind(operator, task_budget, share)?);
                 }
+                self.scans.tile = None;
+                Ok(in_turn(tiles))
             }
             Mark::Boundaries { stage, set } => {
                 // The node that answers may not have waited for the relays.

@@ -3,8 +3,8 @@
 //! Tasks that have whole series must download them. Tasks that have [tiles](super::tiles) each
 //! read what they would in any other scan, and find that on their cards. That suits operators
 //! that look only at rows of one instant or one bucket of time. A window with a frame of time is given the
-//! rows of a margin too, and those are then left out. If a window reaches only a few rows, its tasks put
-//! aside the [`Boundaries`] of their stretches, and one more stage runs the same operators on those:
+//! rows of a margin too, and those are then left out. Other windows with bounded frames are run on one tile
+//! at a time, with a [halo](super::halos) if they can. Their tasks put aside what [`Boundaries`] are left, and one more stage runs the same operators on those:
 //!
 //! ```text
 //! UnionExec
@@ -18,38 +18,25 @@
 
 use std::sync::Arc;
 
-use apiary_exec::scan::{Stretches, VectorStream, Vectors, coalesced};
-use apiary_planner::optimizer::fusion::{VectorSourceExec, vectors_of};
+use apiary_exec::scan::Stretches;
 use apiary_planner::optimizer::series_order::{Boundaries, boundaries_of, running_count_of};
-use arrow::array::{AsArray, BooleanArray, RecordBatch};
+use arrow::array::{AsArray, BooleanArray};
 use arrow::datatypes::{DataType, SchemaRef, TimestampMicrosecondType};
 use datafusion::common::{Result, internal_datafusion_err};
-use datafusion::execution::memory_pool::MemoryConsumer;
-use datafusion::execution::{SendableRecordBatchStream, TaskContext};
 use datafusion::logical_expr::{ColumnarValue, Volatility, create_udf};
 use datafusion::physical_expr::expressions::Column;
 use datafusion::physical_expr::{PhysicalExpr, ScalarFunctionExpr};
-use datafusion::physical_plan::coalesce_partitions::CoalescePartitionsExec;
 use datafusion::physical_plan::empty::EmptyExec;
 use datafusion::physical_plan::filter::FilterExec;
-use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
 use datafusion::physical_plan::union::UnionExec;
 use datafusion::physical_plan::{
     ExecutionPlanProperties, replace_children_if_necessary as with_children,
 };
-use futures::stream::BoxStream;
-use futures::{StreamExt, TryStreamExt};
-use parking_lot::Mutex;
-use tokio::sync::mpsc;
-use tokio_util::sync::CancellationToken;
 
 use super::Plan;
-use super::input::InputExec;
-use super::islands::{COUNT, Islands, OPEN_GROUPS, labelled};
+use super::islands::{Islands, OPEN_GROUPS};
 use super::mark::{Mark, Sharing, stage_operators};
 use super::sizes::Sizes;
-
-const BATCH_ROWS: usize = 2_048;
 
 /// A series is taken to have no more rows in one bucket of time, however long that is.
 const MOST_ROWS_OF_A_BUCKET: u64 = 16;
@@ -74,7 +61,7 @@ pub(super) fn rows_in_turn(operator: &Plan, sizes: &Sizes) -> u64 {
 }
 
 /// The windows in the stage of `top` that put boundaries aside, from the top down.
-fn marked_windows(top: &Plan) -> impl Iterator<Item = &Plan> {
+pub(super) fn marked_windows(top: &Plan) -> impl Iterator<Item = &Plan> {
     let marks = stage_operators(top).into_iter().filter_map(Mark::of);
     marks.filter_map(|(mark, it)| matches!(mark, Mark::AllButBoundaries { .. }).then_some(it))
 }
@@ -111,10 +98,10 @@ pub(super) fn only_at(times: Stretches, time: usize, rows: Plan) -> Result<Plan>
 /// time begin at `starts`. `None` if it has no boundaries.
 pub(super) fn mending(top: &Plan, stage: usize, starts: &[i64]) -> Result<Option<Plan>> {
     match Mark::of(top) {
-        Some((Mark::AllButBoundaries { set: OPEN_GROUPS }, partial)) => {
+        Some((Mark::AllButBoundaries { set: OPEN_GROUPS, .. }, partial)) => {
             Islands::of(partial)?.mend(stage, starts).map(Some)
         }
-        Some((Mark::AllButBoundaries { set }, window)) => {
+        Some((Mark::AllButBoundaries { set, .. }, window)) => {
             let (own, input) = (boundaries(window)?, window.children()[0]);
             let mut rows = vec![arriving(own.schema(), top, (stage, set))];
             if let Some(lower) = marked_windows(input).next()
@@ -145,13 +132,13 @@ pub(super) fn arriving(schema: SchemaRef, like: &Plan, (stage, set): (usize, usi
 }
 
 /// What a set of boundaries is shuffled by, if it is.
-type Keys = Option<Vec<Arc<dyn PhysicalExpr>>>;
+pub(super) type Keys = Option<Vec<Arc<dyn PhysicalExpr>>>;
 
 /// For each set of boundaries of the stage that ends at `top`: its number, its rows as `stage` has them, and its keys.
 pub(super) fn sets_of(top: &Plan, stage: usize) -> Result<Vec<(usize, Plan, Keys)>> {
     let mut sets = Vec::new();
     for (mark, operator) in stage_operators(top).into_iter().filter_map(Mark::of) {
-        if let Mark::AllButBoundaries { set } = mark {
+        if let Mark::AllButBoundaries { set, .. } = mark {
             let (schema, keys) = schema_and_keys(operator, set)?;
             sets.push((set, arriving(schema, operator, (stage, set)), keys));
         }
@@ -159,117 +146,14 @@ pub(super) fn sets_of(top: &Plan, stage: usize) -> Result<Vec<(usize, Plan, Keys
     Ok(sets)
 }
 
-fn schema_and_keys(operator: &Plan, set: usize) -> Result<(SchemaRef, Keys)> {
+pub(super) fn schema_and_keys(operator: &Plan, set: usize) -> Result<(SchemaRef, Keys)> {
     Ok(match set {
         OPEN_GROUPS => (operator.schema(), None),
         _ => (boundaries(operator)?.schema(), boundaries_of(operator).map(|it| it.keys())),
     })
 }
 
-fn boundaries(window: &Plan) -> Result<Boundaries> {
+pub(super) fn boundaries(window: &Plan) -> Result<Boundaries> {
     (boundaries_of(window).or_else(|| running_count_of(window)))
         .ok_or_else(|| internal_datafusion_err!("a mark has lost its window"))
-}
-
-/// The batches of one partition, each split into its finished rows and its boundaries.
-pub(super) type Splits = BoxStream<'static, Result<(Option<Vectors>, Option<RecordBatch>)>>;
-type Split = dyn Fn(VectorStream, &TaskContext) -> Result<Splits> + Send + Sync;
-
-/// One task's part of an operator that has two outputs. It is the boundaries that are pulled, and they push
-/// the finished rows. So the boundaries are whole even if what reads those has had enough.
-pub(super) struct Fork {
-    /// To be given to [`Fork::boundaries_of`], once it is ready to run.
-    pub(super) input: Plan,
-    pub(super) keys: Keys,
-    schema: SchemaRef,
-    split: Arc<Split>,
-    finished: Mutex<Vec<Option<mpsc::Sender<Vectors>>>>,
-    may_start: CancellationToken,
-}
-
-impl Fork {
-    /// `operator` over `rows` in the stretches that begin at `starts`, and the plan that yields its finished rows.
-    pub(super) fn new(
-        (operator, set): (&Plan, usize),
-        rows: Plan,
-        starts: Vec<i64>,
-    ) -> Result<(Fork, Plan)> {
-        let (schema, keys) = schema_and_keys(operator, set)?;
-        if set == OPEN_GROUPS {
-            let groups = with_children(Arc::clone(operator), vec![rows])?;
-            let groups: Plan = Arc::new(CoalescePartitionsExec::new(groups));
-            let (open, columns) = (Islands::of(operator)?.open_groups(), groups.schema());
-            let split = move |batches, context: &TaskContext| {
-                let memory = MemoryConsumer::new("OpenGroups").register(context.memory_pool());
-                open.clone().split(batches, Arc::clone(&columns), memory)
-            };
-            return Ok(Fork::of(Arc::clone(&groups), Arc::new(split), (schema, keys), &groups));
-        }
-        let boundaries = boundaries(operator)?;
-        let (window, time) = (boundaries.by_stretches(rows, starts.clone())?, boundaries.time());
-        let split = move |batches: VectorStream, _: &TaskContext| {
-            let boundaries = boundaries.clone();
-            Ok(batches.map(move |batch| boundaries.split(&batch?)).boxed())
-        };
-        let (fork, finished) = Fork::of(window, Arc::new(split), (schema, keys), operator);
-        Ok((fork, if set == COUNT { labelled(finished, time, &starts, false)? } else { finished }))
-    }
-
-    /// The finished rows will have the columns and the partitions of `like`.
-    fn of(
-        input: Plan,
-        split: Arc<Split>,
-        (schema, keys): (SchemaRef, Keys),
-        like: &Plan,
-    ) -> (Fork, Plan) {
-        let partitions = like.output_partitioning().partition_count();
-        let channels = (0..partitions).map(|_| mpsc::channel(1)).map(|(a, b)| (Some(a), Some(b)));
-        let (senders, receivers): (Vec<_>, Vec<_>) = channels.unzip();
-        // The input may refer to scalar subqueries, which the operators above work out first.
-        let may_start = CancellationToken::new();
-        let (start, receivers) = (may_start.clone().drop_guard(), Mutex::new(receivers));
-        let finished = VectorSourceExec::like(like, move |partition| {
-            start.token().cancel();
-            let mut receiver = take_once(&receivers, partition)?;
-            let batches = futures::stream::poll_fn(move |context| {
-                receiver.poll_recv(context).map(|batch| batch.map(Ok))
-            });
-            Ok(Box::pin(batches))
-        });
-        (Fork { input, keys, schema, split, finished: Mutex::new(senders), may_start }, finished)
-    }
-
-    /// The plan that yields the boundaries. It must be run beside the other, and if it fails, that one's
-    /// rows are not all there.
-    pub(super) fn boundaries_of(self, input: Plan, context: Arc<TaskContext>) -> Plan {
-        let Fork { schema, split, finished, may_start, .. } = self;
-        let partitions = finished.lock().len();
-        let like: Plan = Arc::new(EmptyExec::new(Arc::clone(&schema)));
-        InputExec::like(&like, partitions, move |partition, _| {
-            let (finished, may_start) = (take_once(&finished, partition)?, may_start.clone());
-            let (input, context, split) = (input.clone(), context.clone(), split.clone());
-            let batches = async_stream::try_stream! {
-                may_start.cancelled().await;
-                let mut splits = split(vectors_of(&input, partition, context.clone())?, &context)?;
-                while let Some((done, boundaries)) = splits.try_next().await? {
-                    if let Some(done) = done.filter(|it| it.rows > 0) {
-                        finished.send(done).await.ok();
-                    }
-                    if let Some(boundaries) = boundaries {
-                        yield boundaries;
-                    }
-                }
-                drop(finished);
-            };
-            // Most batches have a row or two, and each would become a frame.
-            let batches = coalesced(batches, Arc::clone(&schema), BATCH_ROWS);
-            let batches = RecordBatchStreamAdapter::new(Arc::clone(&schema), batches);
-            Ok(Box::pin(batches) as SendableRecordBatchStream)
-        })
-    }
-}
-
-fn take_once<T>(ends: &Mutex<Vec<Option<T>>>, partition: usize) -> Result<T> {
-    let end = ends.lock().get_mut(partition).and_then(Option::take);
-    end.ok_or_else(|| internal_datafusion_err!("a window with seams can be read only once"))
 }

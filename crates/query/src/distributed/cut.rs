@@ -19,6 +19,7 @@ use apiary_dialect::subqueries::MaterializeExec;
 use apiary_dialect::workarounds::ForgetExec;
 use apiary_exec::scan::{ScanExec, ScanFile, effort_rows};
 use apiary_planner::optimizer::merge_joins::{mergeable, repartition_like, sort_like};
+use apiary_planner::optimizer::repeatable::has_volatile_expressions;
 use apiary_planner::optimizer::series_order::{
     Above, SortedBySeriesExec, boundaries_of, margins_by, relies_on_series_order,
 };
@@ -26,7 +27,6 @@ use datafusion::catalog::memory::MemorySourceConfig;
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
 use datafusion::common::{Result, internal_datafusion_err, not_impl_err};
 use datafusion::datasource::source::DataSourceExec;
-use datafusion::physical_expr_common::physical_expr::is_volatile;
 use datafusion::physical_plan::aggregates::AggregateExec;
 use datafusion::physical_plan::aggregates::AggregateMode::Partial;
 use datafusion::physical_plan::coalesce_partitions::CoalescePartitionsExec;
@@ -49,7 +49,7 @@ use super::proof::{self, Coverage};
 use super::relay::{self, Relay};
 use super::shared_scans::SharedScans;
 use super::sizes::Sizes;
-use super::{Plan, Stage, by_time, tiles};
+use super::{Plan, Stage, by_time, halos, tiles};
 
 /// A marked plan.
 struct Marked {
@@ -161,7 +161,8 @@ impl<'a> Cutter<'a> {
         let plan = rebuild(fitted)?;
         let mark = match margins_by(operator) {
             _ if boundaries_of(operator).is_some() => {
-                Some(Mark::AllButBoundaries { set: by_time::next_set(&plan) })
+                let halo_micros = halos::width_micros(operator, self.sizes);
+                Some(Mark::AllButBoundaries { set: by_time::next_set(&plan), halo_micros })
             }
             Some(time) => Some(Mark::AllButMargins { time }),
             None => (holds_rows && plan.output_ordering().is_none()).then_some(Mark::InTurn),
@@ -350,16 +351,6 @@ fn is_cheap_to_repeat(operator: &Plan, sizes: &Sizes) -> bool {
         || operator.is::<ForgetExec>()
         || operator.is::<CoalescePartitionsExec>();
     row_by_row && operator.fetch().is_none() && !has_volatile_expressions(operator)
-}
-
-/// Whether `operator` may make something else of the same rows when it is run again.
-pub(super) fn has_volatile_expressions(operator: &Plan) -> bool {
-    let mut volatile = false;
-    let visited = operator.apply_expressions(&mut |expression| {
-        volatile |= is_volatile(expression);
-        Ok(TreeNodeRecursion::Continue)
-    });
-    volatile || visited.is_err()
 }
 
 /// The stages that the operators of `top`'s own stage read.

@@ -20,7 +20,8 @@ pub(super) enum Mark {
     /// Above each scan, which it numbers for the proof.
     Scan { number: usize, sharing: Sharing },
     /// Above an operator that puts aside one `set` of boundaries, since its scan is shared [by time](super::by_time).
-    AllButBoundaries { set: usize },
+    /// A window has a [halo](super::halos) of this width, unless it is zero.
+    AllButBoundaries { set: usize, halo_micros: i64 },
     /// Above a window that is run on each group of tiles with the rows of a margin of time around it. The
     /// column `time` tells which rows are only those of the margin.
     AllButMargins { time: usize },
@@ -125,8 +126,11 @@ impl DisplayAs for MarkExec {
         f.write_str(&match self.mark {
             Mark::Scan { sharing, .. } => sharing.to_string(),
             Mark::Islands => "Islands".to_owned(),
-            Mark::AllButBoundaries { set: OPEN_GROUPS } => "All but the open groups".to_owned(),
-            Mark::AllButBoundaries { .. } => "All but the boundaries".to_owned(),
+            Mark::AllButBoundaries { set: OPEN_GROUPS, .. } => "All but the open groups".to_owned(),
+            Mark::AllButBoundaries { halo_micros: 0, .. } => "All but the boundaries".to_owned(),
+            Mark::AllButBoundaries { halo_micros, .. } => {
+                format!("All but the boundaries, with a halo of {} s", halo_micros / 1_000_000)
+            }
             Mark::AllButMargins { .. } => "All but the margins".to_owned(),
             Mark::InTurn => "A few stretches at a time".to_owned(),
             Mark::Boundaries { stage, .. } => format!("Boundaries of stage {stage}"),

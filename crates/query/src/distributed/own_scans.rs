@@ -4,14 +4,15 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use apiary_exec::scan::{Piece, ScanExec, Share, Stretches};
-use apiary_planner::optimizer::series_order::Reach;
+use apiary_planner::optimizer::fusion::in_turn;
+use apiary_planner::optimizer::series_order::{MOST_HALO_MICROS, Reach};
 use apiary_swarm::jobs::Part;
 use datafusion::common::{Result, internal_datafusion_err};
 use datafusion::execution::TaskContext;
 use datafusion::physical_plan::ExecutionPlan;
 
+use super::halos::Tile;
 use super::homes::{self, Home, Unit};
-use super::in_turn::in_turn;
 use super::mark::Sharing;
 use super::proof::{self, Checksum, Coverage, ScanAuditor};
 use super::sizes::TaskBudget;
@@ -26,7 +27,11 @@ pub(super) struct OwnScans<'a> {
     part: Option<Part>,
     /// That of the scans that are shared by time, and which of its tiles are this task's.
     tiling: Option<(Tiling, Vec<bool>)>,
-    /// If those scans are to be kept to one group of tiles just now.
+    /// If those scans are to be kept to one tile just now.
+    pub tile: Option<Tile>,
+    /// How much earlier and later time the windows above them need just now.
+    pub margins: [i64; 2],
+    /// If they are to be kept to one group of tiles just now.
     pub group: Option<Group>,
     /// Each of those scans with only the files that this task may need, and the checksum of all its files.
     narrowed: BTreeMap<usize, (ScanExec, Checksum)>,
@@ -41,9 +46,19 @@ impl<'a> OwnScans<'a> {
         part: Option<Part>,
         tiling: Option<Tiling>,
     ) -> Self {
-        let (group, narrowed, witnesses, ruled_out) = Default::default();
-        let mut scans =
-            OwnScans { plan, place, part, tiling: None, group, narrowed, witnesses, ruled_out };
+        let (tile, margins, group, narrowed, witnesses, ruled_out) = Default::default();
+        let mut scans = OwnScans {
+            plan,
+            place,
+            part,
+            tiling: None,
+            tile,
+            margins,
+            group,
+            narrowed,
+            witnesses,
+            ruled_out,
+        };
         // A row costs a window more than it costs to fetch, so even shares go before the cache.
         let own = tiling.as_ref().map(|tiling| scans.own(&tiling.units, 0));
         scans.tiling = tiling.zip(own);
@@ -72,6 +87,7 @@ impl<'a> OwnScans<'a> {
     /// Whether it is to count what the task reads once, however many parts and groups of tiles it has.
     pub(super) fn is_first(&self) -> bool {
         self.part.is_none_or(|it| it.number == 0)
+            && self.tile.is_none_or(|it| it.is_first)
             && self.group.as_ref().is_none_or(|it| it.is_first)
     }
 
@@ -79,15 +95,22 @@ impl<'a> OwnScans<'a> {
         self.tiling.as_ref().ok_or_else(|| internal_datafusion_err!("a stage has lost its tiles"))
     }
 
-    /// Where each stretch of time begins, be it this task's or another's.
-    pub(super) fn starts(&self) -> Result<Vec<i64>> {
-        Ok(self.tiling()?.0.starts())
+    /// At least one, for windows whose halos are so wide in all.
+    pub(super) fn tiles(&self, halo_micros: i64) -> Result<Vec<Tile>> {
+        self.tiling().map(|(tiling, own)| Tile::all(tiling, own, halo_micros))
     }
 
     /// This task's tiles, in groups that have not much over `most_rows` if the files allow.
     pub(super) fn groups(&self, most_rows: u64) -> Result<Vec<Group>> {
         let (tiling, own) = self.tiling()?;
-        Ok(self.group.clone().map_or_else(|| tiling.groups(own, most_rows), |group| vec![group]))
+        Ok(match (&self.group, self.tile) {
+            (Some(group), _) => vec![group.clone()],
+            (None, None) => tiling.groups(own, most_rows),
+            (None, Some(tile)) => {
+                let is_it = (0..own.len()).map(|unit| tile.unit == Some(unit));
+                tiling.groups(&Vec::from_iter(is_it), most_rows)
+            }
+        })
     }
 
     /// The part of `scan` that falls to `task_budget`, as the `sharing` has it. It counts `share` times.
@@ -115,10 +138,10 @@ impl<'a> OwnScans<'a> {
                 self.audited((number, &own), None, share * proof::share(index..index + 1, of))
             }
             Sharing::ByTime { column, reach } => {
-                let mut scans = Vec::new();
+                let (mut scans, margins) = (Vec::new(), at_least(reach, self.margins));
                 for group in self.groups(u64::MAX)? {
                     let (narrowed, all_files) = self.narrowed((number, scan), reach)?;
-                    let mut own = narrowed.within(&with_margins(&group.times, reach));
+                    let mut own = narrowed.within(&widened(&group.times, margins));
                     if let Some(column) = column.filter(|_| group.series != Share::ALL) {
                         own = own.for_share(name(column), group.series);
                     }
@@ -143,7 +166,8 @@ impl<'a> OwnScans<'a> {
             let (tiling, own) = self.tiling()?;
             let groups = tiling.groups(own, u64::MAX);
             let times = groups.iter().flat_map(|group| group.times.ranges()).cloned().collect();
-            let narrowed = scan.within(&with_margins(&times, reach));
+            let halos = [self.tile.map_or(0, |_| MOST_HALO_MICROS); 2];
+            let narrowed = scan.within(&widened(&times, at_least(reach, halos)));
             self.narrowed.insert(number, (narrowed, proof::of_files(self.plan.id, scan.files())));
         }
         Ok(&self.narrowed[&number])
@@ -173,10 +197,11 @@ impl<'a> OwnScans<'a> {
     }
 }
 
-fn with_margins(times: &Stretches, reach: Reach) -> Stretches {
-    let Reach { before_micros, after_micros, .. } = reach;
+fn at_least(reach: Reach, [before, after]: [i64; 2]) -> [i64; 2] {
+    [reach.before_micros.max(before), reach.after_micros.max(after)]
+}
+
+pub(super) fn widened(times: &Stretches, [before, after]: [i64; 2]) -> Stretches {
     let ranges = times.ranges().iter();
-    ranges
-        .map(|it| it.start.saturating_sub(before_micros)..it.end.saturating_add(after_micros))
-        .collect()
+    ranges.map(|it| it.start.saturating_sub(before)..it.end.saturating_add(after)).collect()
 }

@@ -6,6 +6,7 @@ use std::ops::Range;
 use apiary_exec::scan::Share;
 use serde::{Deserialize, Serialize};
 
+use super::halos::LONGEST_HALO_FILE_MICROS;
 use super::tiles::LEAST_SHARE_ROWS;
 use super::{Home, Homes};
 
@@ -79,6 +80,8 @@ pub(super) struct Sizes {
     pub downloaded_rows: u64,
     /// So many groups are shuffled, even if they are buckets of time that tasks could finish by themselves.
     pub few_groups: u64,
+    /// Files that last longer than this are read for a [halo](super::halos) only if a window needs one.
+    pub halo_file_micros: i64,
     /// The shuffled bytes, uncompressed, that a task takes in.
     pub task_bytes: Range<u64>,
     /// If aggregates take their [low-memory](apiary_planner::optimizer::low_memory) forms, the rows of a large group.
@@ -118,6 +121,7 @@ impl Sizes {
             slack_rows: 1_500_000 * spread.threads as u64,
             downloaded_rows: 30_000_000,
             few_groups: 1_000_000,
+            halo_file_micros: LONGEST_HALO_FILE_MICROS,
             task_bytes: 16 << 20..96 << 20,
             low_memory_group_rows: None,
             broadcast_bytes: 16 << 20,
@@ -136,6 +140,7 @@ impl Sizes {
             task_bytes: 1..sizes.task_bytes.end,
             broadcast_bytes: 1 << 20,
             slack_rows: 0,
+            halo_file_micros: i64::MAX,
             finish_bytes: 0,
             inline_bytes: 0,
             ..sizes

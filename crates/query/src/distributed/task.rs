@@ -122,13 +122,10 @@ impl StagedPlan {
         let rows =
             async move { write(ready_to_run(plan, joins, context).await?, Kind::Main, keys).await };
         let mut writes = vec![rows.boxed()];
-        for (set, fork) in std::mem::take(&mut binder.forks) {
-            let boundaries = async move {
-                let input = ready_to_run(Arc::clone(&fork.input), joins, context).await?;
-                let keys = fork.keys.clone();
-                let rows = fork.boundaries_of(input, Arc::clone(context));
-                write(rows, Kind::Boundaries(set), keys).await
-            };
+        for (set, forks) in std::mem::take(&mut binder.forks) {
+            let keys = forks[0].keys.clone();
+            let rows = forks.into_iter().map(|it| it.boundaries(joins, Arc::clone(context)));
+            let boundaries = write(fusion::in_turn(rows.collect()), Kind::Boundaries(set), keys);
             writes.push(boundaries.boxed());
         }
         if let Some(relay) = relay {
@@ -189,7 +186,11 @@ impl StagedPlan {
     }
 }
 
-async fn ready_to_run(plan: Plan, joins: Joins, context: &Arc<TaskContext>) -> Result<Plan> {
+pub(super) async fn ready_to_run(
+    plan: Plan,
+    joins: Joins,
+    context: &Arc<TaskContext>,
+) -> Result<Plan> {
     let options = context.session_config().options();
     fusion::fuse(weighing_wide_rows(joins.apply_to(plan, options)?, options)?, context).await
 }

@@ -13,6 +13,7 @@ use apiary_exec::scan::{Piece, ScanExec, ScanFile, Share, Stretches, effort_rows
 use apiary_planner::optimizer::series_order::Reach;
 use apiary_table::{DataFile, Snapshot};
 
+use super::halos::{KEPT_HALO_MICROS, LONGEST_HALO_FILE_MICROS};
 use super::homes::{self, Unit};
 use super::proof::{self, Checksum};
 use super::sizes::{Sizes, scanning_nodes};
@@ -42,11 +43,18 @@ pub(super) struct Placed {
     nodes: usize,
 }
 
-/// For each day on which some file of a table begins, the rows of the largest such file and of them all.
 pub(super) struct Days {
-    rows: BTreeMap<i64, (u64, u64)>,
+    /// Those on which some file of a table begins.
+    days: BTreeMap<i64, Day>,
     share_rows: u64,
     nodes: usize,
+}
+
+/// The files that begin on one day.
+struct Day {
+    most_rows: u64,
+    all_rows: u64,
+    start: i64,
 }
 
 impl Days {
@@ -55,13 +63,16 @@ impl Days {
         files: impl Iterator<Item = &'a Arc<DataFile>>,
         share_rows: u64,
     ) -> Days {
-        let mut rows = BTreeMap::<_, (u64, u64)>::new();
+        let mut days = BTreeMap::new();
         for file in files {
             let start = skipping::span(snapshot.definition(), file).map_or(i64::MIN, |it| it.start);
-            let (most, all) = rows.entry(start.div_euclid(DAY_MICROS)).or_default();
-            (*most, *all) = (file.rows.max(*most), *all + file.rows);
+            let none = Day { most_rows: 0, all_rows: 0, start };
+            let day = days.entry(start.div_euclid(DAY_MICROS)).or_insert(none);
+            (day.most_rows, day.all_rows) =
+                (day.most_rows.max(file.rows), day.all_rows + file.rows);
+            day.start = day.start.min(start);
         }
-        Days { rows, share_rows, nodes: scanning_nodes(snapshot.rows()) }
+        Days { days, share_rows, nodes: scanning_nodes(snapshot.rows()) }
     }
 
     /// How each file of `scan` is placed, if it is read from its copy.
@@ -87,7 +98,7 @@ impl Days {
     }
 
     fn on(&self, day: i64) -> Placed {
-        let shares = self.rows.get(&day).map_or(1, |(most, _)| most / self.share_rows);
+        let shares = self.days.get(&day).map_or(1, |it| it.most_rows / self.share_rows);
         Placed {
             day,
             shares: 1 << shares.clamp(1, Share::STORED as u64).ilog2(),
@@ -96,12 +107,19 @@ impl Days {
     }
 
     /// Every day whose holders keep a file of so many `rows` at these `times`. A file of late rows spans several,
-    /// and is needed by a window over any of them.
+    /// and is needed by a window over any of them. One that is near the day before or after is in its [halo](super::halos).
     pub(super) fn holding(&self, times: &Range<i64>, rows: u64) -> impl Iterator<Item = Placed> {
-        let (first, last) = (self.place(times.start), (times.end - 1).div_euclid(DAY_MICROS));
-        let later = self.rows.range(first.day + 1..).take_while(move |(day, _)| **day <= last);
-        let later = later.filter(move |(_, (_, all))| rows * LARGE_ONE_IN <= *all);
-        [first].into_iter().chain(later.take(MOST_LATER_DAYS).map(|(&day, _)| self.on(day)))
+        let is_short = times.end.saturating_sub(times.start) <= LONGEST_HALO_FILE_MICROS;
+        let halo_micros = if is_short { KEPT_HALO_MICROS } else { 0 };
+        let first = self.place(times.start);
+        let last = (times.end - 1).saturating_add(halo_micros).div_euclid(DAY_MICROS);
+        let is_early = |day: &Day| times.start < day.start.saturating_add(halo_micros);
+        let earlier = self.days.get(&first.day).is_some_and(is_early).then_some(first.day - 1);
+        let later = self.days.range(first.day + 1..).take_while(move |(day, _)| **day <= last);
+        let later = later.filter(move |(_, day)| is_short || rows * LARGE_ONE_IN <= day.all_rows);
+        let others = (earlier.filter(|day| self.days.contains_key(day)).into_iter())
+            .chain(later.take(MOST_LATER_DAYS).map(|(&day, _)| day));
+        [first].into_iter().chain(others.map(|day| self.on(day)))
     }
 }
 
@@ -385,6 +403,19 @@ impl Tiling {
         let times = [stretch.times.start].into_iter().chain(cuts()).zip(cuts().chain([end]));
         let rows = stretch.pieces.iter().map(|(_, rows)| rows / stretch.shares() as u64);
         times.map(|(start, end)| start..end).zip(rows)
+    }
+
+    /// The number of the stretch of each unit.
+    pub(super) fn stretch_numbers(&self) -> impl Iterator<Item = usize> {
+        self.stretches.iter().enumerate().flat_map(|(number, stretch)| {
+            let tiles = stretch.place.map_or(1, |it| it.tiles(self.named.as_deref()).len());
+            std::iter::repeat_n(number, tiles)
+        })
+    }
+
+    /// Whether the stretch `number` is one of files with copies, which are on cards.
+    pub(super) fn is_placed(&self, number: usize) -> bool {
+        self.stretches[number].place.is_some()
     }
 
     pub(super) fn starts(&self) -> Vec<i64> {

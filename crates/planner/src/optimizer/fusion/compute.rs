@@ -31,6 +31,7 @@ use futures::future::ready;
 use futures::{StreamExt, TryStreamExt};
 
 use super::aggregate::islands::IslandAggregateExec;
+use super::in_turn::InTurnExec;
 use super::{Expr, Plan, VectorSourceExec};
 use crate::optimizer::series_order::{SeriesAggregateExec, SeriesWindowExec};
 
@@ -39,6 +40,7 @@ pub(super) fn yields_vectors(plan: &Plan) -> bool {
     plan.is::<ScanExec>()
         || plan.is::<VectorSourceExec>()
         || plan.is::<ComputeExec>()
+        || plan.downcast_ref().is_some_and(InTurnExec::yields_vectors)
         || plan.is::<SeriesWindowExec>()
         || plan.is::<SeriesAggregateExec>()
         || plan.is::<IslandAggregateExec>()
@@ -58,6 +60,8 @@ pub fn vectors_of(
         compute.execute_as_vectors(partition, context)?
     } else if let Some(source) = plan.downcast_ref::<VectorSourceExec>() {
         (source.partition)(partition)?
+    } else if let Some(turns) = plan.downcast_ref::<InTurnExec>() {
+        turns.execute_as_vectors(partition, context)
     } else if let Some(window) = plan.downcast_ref::<SeriesWindowExec>() {
         window.execute_as_vectors(partition, context)?
     } else if let Some(aggregate) = plan.downcast_ref::<SeriesAggregateExec>() {

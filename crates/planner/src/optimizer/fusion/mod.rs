@@ -32,6 +32,7 @@
 mod aggregate;
 mod compute;
 pub mod grain;
+mod in_turn;
 mod lookup;
 mod source;
 mod top_k;
@@ -69,6 +70,7 @@ pub(super) use self::aggregate::groups::Groups;
 use self::aggregate::islands;
 pub use self::compute::vectors_of;
 use self::compute::{ComputeExec, yields_vectors};
+pub use self::in_turn::in_turn;
 pub use self::source::VectorSourceExec;
 
 type Plan = Arc<dyn ExecutionPlan>;

@@ -30,6 +30,14 @@ impl Above {
                 Some(reach),
             ) => Above::Stretches(reach),
             (_, Some(Reach::INSTANT)) => self,
+            (
+                Above::Stretches(above @ Reach { bucket_micros: 1, .. }),
+                Some(own @ Reach { bucket_micros: 1, .. }),
+            ) => Above::Stretches(Reach {
+                before_micros: above.before_micros.saturating_add(own.before_micros),
+                after_micros: above.after_micros.saturating_add(own.after_micros),
+                ..own
+            }),
             (Above::Stretches(above), Some(own)) if above == own && own.margin_micros() == 0 => {
                 self
             }

@@ -47,8 +47,8 @@ use self::requirement::Scans;
 pub use self::requirement::copied_column;
 pub use self::sorted_by_series::SortedBySeriesExec;
 pub use self::window::{
-    Boundaries, EvaluateSortedWindows, FilterWindowArguments, Reach, SeriesWindowExec,
-    SortedWindowExec, bucket_of,
+    Boundaries, EvaluateSortedWindows, FilterWindowArguments, Halo, MOST_HALO_MICROS, Reach, Seam,
+    SeriesWindowExec, SortedWindowExec, Splits, Stretch, bucket_of,
 };
 use apiary_dialect::workarounds::ForgetExec;
 use apiary_exec::runtime::rewrites::{Rewrite, Rewrites};
@@ -92,7 +92,12 @@ pub fn boundaries_of(operator: &Plan) -> Option<Boundaries> {
     operator.downcast_ref().and_then(SeriesWindowExec::boundaries)
 }
 
-/// The same for a window that has just one running count, which then begins again in each stretch.
+/// The halo with which such a window leaves next to no boundaries, if it can have one.
+pub fn halo_of(operator: &Plan) -> Option<Halo> {
+    operator.downcast_ref().and_then(SeriesWindowExec::halo)
+}
+
+/// The [`Boundaries`] of a window that has just one running count, which then begins again in each stretch.
 pub fn running_count_of(operator: &Plan) -> Option<Boundaries> {
     operator.downcast_ref().and_then(SeriesWindowExec::running_count)
 }

@@ -2,7 +2,8 @@
 
 use std::sync::Arc;
 
-use apiary_exec::scan::{VectorStream, Vectors};
+use apiary_exec::scan::{Vector, VectorStream, Vectors};
+use apiary_planner::optimizer::series_order::Splits;
 use arrow::array::{ArrayRef, AsArray, BooleanArray, Int64Array, RecordBatch};
 use arrow::buffer::BooleanBuffer;
 use arrow::compute::filter_record_batch;
@@ -18,7 +19,6 @@ use datafusion::physical_plan::projection::ProjectionExec;
 use futures::{StreamExt, TryStreamExt};
 
 use crate::distributed::Plan;
-use crate::distributed::by_time::Splits;
 use crate::distributed::exchange::weigh;
 
 const COUNT_BITS: u32 = 42;
@@ -39,6 +39,10 @@ impl Label {
         Label { place: number >> COUNT_BITS, count: count.map(|it| it - ZERO) }
     }
 
+    fn place_of(stretch: usize, is_of_a_first_row: bool) -> i64 {
+        2 * (stretch as i64 + 1) + i64::from(!is_of_a_first_row)
+    }
+
     pub(super) fn number(self) -> i64 {
         (self.place << COUNT_BITS) + self.count.map_or(0, |it| it + ZERO)
     }
@@ -48,8 +52,22 @@ impl Label {
     }
 }
 
+/// `counts`, which are made in the stretch with this number, as labels.
+pub(in crate::distributed) fn labels_in(stretch: usize, counts: &Vector) -> Result<Vector> {
+    let place = Label::place_of(stretch, false);
+    let counts = counts.to_array()?;
+    let counts = counts.as_primitive::<Int64Type>();
+    let labels = match counts.null_count() {
+        0 => counts.unary(|count| Label { place, count: Some(count) }.number()),
+        _ => {
+            Int64Array::from_iter_values(counts.iter().map(|count| Label { place, count }.number()))
+        }
+    };
+    Ok(Vector::Plain(Arc::new(labels)))
+}
+
 /// `rows` with a [`Label`] in place of the last column, which is a count within the stretches that begin at `starts`.
-pub(in crate::distributed) fn labelled(
+pub(super) fn labelled(
     rows: Plan,
     time: usize,
     starts: &[i64],
@@ -59,17 +77,10 @@ pub(in crate::distributed) fn labelled(
     let label = move |arguments: &[ColumnarValue]| {
         let arguments = ColumnarValue::values_to_arrays(arguments)?;
         let times = arguments[0].as_primitive::<TimestampMicrosecondType>().values();
-        let (mut stretch, mut place) = (0..0, 0);
         let labels =
             times.iter().zip(arguments[1].as_primitive::<Int64Type>()).map(|(time, count)| {
-                if !stretch.contains(time) {
-                    let (begun, later) =
-                        starts.split_at(starts.partition_point(|start| start <= time));
-                    stretch =
-                        *begun.last().unwrap_or(&i64::MIN)..*later.first().unwrap_or(&i64::MAX);
-                    place = 2 * begun.len() as i64 + i64::from(!are_first_rows);
-                }
-                Label { place, count }.number()
+                let stretch = starts.partition_point(|start| start <= time) - 1;
+                Label { place: Label::place_of(stretch, are_first_rows), count }.number()
             });
         Ok(ColumnarValue::Array(Arc::new(Int64Array::from_iter_values(labels))))
     };

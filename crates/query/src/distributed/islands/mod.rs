@@ -39,7 +39,8 @@ use datafusion::physical_plan::replace_children_if_necessary as with_children;
 use datafusion::physical_plan::union::UnionExec;
 
 use self::carry::CarryExec;
-pub(super) use self::labels::{OpenGroups, labelled};
+use self::labels::labelled;
+pub(super) use self::labels::{OpenGroups, labels_in};
 use self::shape::Shape;
 use super::mark::Mark;
 use super::sizes::Sizes;
@@ -125,7 +126,7 @@ impl<'a> Islands<'a> {
             let of_count = self.0.count_at(operator).map(|(set, _)| set);
             let of_groups = Arc::ptr_eq(operator, self.0.partial).then_some(OPEN_GROUPS);
             if let Some(set) = of_count.or(of_groups).filter(|_| is_by_time) {
-                input = Mark::AllButBoundaries { set }.on(input);
+                input = Mark::AllButBoundaries { set, halo_micros: 0 }.on(input);
             }
         }
         Ok(input)

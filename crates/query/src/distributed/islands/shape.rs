@@ -9,6 +9,7 @@ use std::sync::Arc;
 
 use apiary_dialect::limits::GuardExec;
 use apiary_dialect::workarounds::ForgetExec;
+use apiary_planner::optimizer::repeatable::has_volatile_expressions;
 use apiary_planner::optimizer::series_order::{
     Boundaries, SeriesWindowExec, boundaries_of, running_count_of,
 };
@@ -29,7 +30,6 @@ use datafusion::physical_plan::{
 
 use super::{COUNT, SUBTRACTED_COUNT};
 use crate::distributed::Plan;
-use crate::distributed::cut::has_volatile_expressions;
 use crate::distributed::mark::Mark;
 
 type Expr = Arc<dyn PhysicalExpr>;

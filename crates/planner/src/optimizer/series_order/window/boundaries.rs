@@ -1,9 +1,10 @@
 //! Evaluating a window on each stretch of time by itself, and mending the rows at their boundaries.
 //!
-//! If no frame reaches more than a few rows, all rows of a series in a stretch get the right answer
-//! but for the first few and the last few. Those are *unfinished*. With the rows that their frames
-//! reach, they are the *boundaries*. The boundaries of all stretches have, for each unfinished row, the same
-//! neighbours as the whole table has, so the same window over just the boundaries finishes them.
+//! If every frame is bounded, all rows of a series in a stretch get the right answer but for the first few and
+//! the last few. Most series have those answered with the help of a [halo](super::halo). In the others they
+//! are *unfinished*. With the rows that their frames reach, they are the *boundaries*. The boundaries of all stretches
+//! have, for each unfinished row, the same neighbours as the whole table has, so the same window over just the
+//! boundaries finishes them.
 //!
 //! ```text
 //! lag(x), one series    | 1 2 3 4 5 | 6 7 8 9 |
@@ -20,43 +21,66 @@
 
 use std::sync::Arc;
 
-use apiary_dialect::functions::window::row_number;
 use apiary_dialect::workarounds::ForgetExec;
-use apiary_exec::scan::{Direction, Mask, Vector, Vectors};
-use arrow::array::{AsArray, BooleanArray, Int64Array, RecordBatch};
-use arrow::buffer::BooleanBuffer;
-use arrow::datatypes::{DataType, Field, Int64Type, Schema, SchemaRef, TimestampMicrosecondType};
+use apiary_exec::scan::Direction;
+use arrow::array::{AsArray, Int64Array};
+use arrow::datatypes::{DataType, Field, Schema, SchemaRef, TimestampMicrosecondType};
 use datafusion::common::{Result, internal_datafusion_err};
-use datafusion::functions_window::lead_lag::lead_udwf;
-use datafusion::logical_expr::{ColumnarValue, Volatility, WindowFrame, WindowUDF, create_udf};
+use datafusion::logical_expr::{ColumnarValue, Volatility, create_udf};
 use datafusion::physical_expr::expressions::{Column, lit};
-use datafusion::physical_expr::window::{
-    PlainAggregateWindowExpr, SlidingAggregateWindowExpr, StandardWindowExpr,
-};
+use datafusion::physical_expr::window::{PlainAggregateWindowExpr, StandardWindowExpr};
 use datafusion::physical_expr::{PhysicalSortExpr, ScalarFunctionExpr};
 use datafusion::physical_plan::filter::FilterExecBuilder;
 use datafusion::physical_plan::projection::ProjectionExec;
-use datafusion::physical_plan::windows::{WindowExpr, create_udwf_window_expr};
+use datafusion::physical_plan::windows::WindowExpr;
 
 use super::call::{Function, Numbering};
-use super::frame::{Bound, Frame};
-use super::{Expr, Input, Plan, SeriesWindowExec, Window};
-use crate::optimizer::series_order::{boundaries_of, requirement, without_series_order};
+use super::frame::Bound;
+use super::{Expr, Input, Plan, Window};
+use crate::optimizer::series_order::{boundaries_of, requirement};
 
 /// The name of the function that gives the number of a time's stretch.
 pub(super) const STRETCH_OF: &str = "stretch_of";
 
-/// With longer frames the boundaries would be much of the table.
-const MOST_ROWS_REACHED: i64 = 64;
+/// Frames that reach no more rows than this leave few boundaries even without a halo.
+const FEW_ROWS: usize = 64;
 
 /// How a window is evaluated by stretches.
 #[derive(Debug, Clone)]
 pub struct Boundaries {
-    window: Arc<Window>,
-    /// How many rows the frames reach back, and ahead.
-    before: i64,
-    after: i64,
-    is_running_count: bool,
+    pub(super) window: Arc<Window>,
+    pub(super) extent: Extent,
+    pub(super) is_running_count: bool,
+}
+
+/// How far the frames of a window reach back, and ahead, in its order.
+#[derive(Debug, Clone, Copy, Default)]
+pub(super) struct Extent {
+    pub(super) rows: [usize; 2],
+    /// `None` unless some frame goes by time, and so has all the rows of an instant or none.
+    pub(super) micros: Option<[i64; 2]>,
+}
+
+impl Extent {
+    /// `None` unless every frame is bounded.
+    pub(super) fn of(window: &Window) -> Option<Extent> {
+        let widen = |[before, after]: [i64; 2], offset: i64| {
+            [before.max(offset.saturating_neg()), after.max(offset)]
+        };
+        let (mut rows, mut micros) = ([0; 2], None);
+        for call in &window.calls {
+            for bound in [call.frame.start, call.frame.end] {
+                match bound {
+                    _ if matches!(call.function, Function::Number(_)) => return None,
+                    Bound::Unbounded => return None,
+                    Bound::Rows(offset) => rows = widen(rows, offset),
+                    Bound::Peers => micros = micros.or(Some([0; 2])),
+                    Bound::Micros(offset) => micros = Some(widen(micros.unwrap_or([0; 2]), offset)),
+                }
+            }
+        }
+        Some(Extent { rows: rows.map(|it| it as usize), micros })
+    }
 }
 
 /// An end of a stretch, in the order of a window.
@@ -67,25 +91,15 @@ enum End {
 }
 
 impl Boundaries {
-    /// `None` unless each function looks only at a few neighbouring rows.
+    /// `None` unless every frame is bounded.
     pub(super) fn of(window: &Arc<Window>) -> Option<Boundaries> {
-        let (mut before, mut after) = (0, 0);
-        for call in &window.calls {
-            let Frame { start: Bound::Rows(start), end: Bound::Rows(end) } = call.frame else {
-                return None;
-            };
-            if matches!(call.function, Function::Number(_)) {
-                return None;
-            }
-            (before, after) = (before.max(-start).max(-end), after.max(start).max(end));
-        }
-        let suits = window.periods.is_empty() && before + after <= MOST_ROWS_REACHED;
-        suits.then(|| Boundaries {
-            window: Arc::clone(window),
-            before,
-            after,
-            is_running_count: false,
-        })
+        let extent = Extent::of(window).filter(|_| window.periods.is_empty())?;
+        Some(Boundaries { window: Arc::clone(window), extent, is_running_count: false })
+    }
+
+    /// Whether they are a small part of the rows even if no seam has a halo.
+    pub(super) fn are_few(&self) -> bool {
+        self.extent.micros.is_none() && self.extent.rows.iter().sum::<usize>() <= FEW_ROWS
     }
 
     /// `None` unless its one function numbers the rows so far, counts them, or adds up integers of theirs.
@@ -104,8 +118,8 @@ impl Boundaries {
         };
         let suits =
             is_count && window.periods.is_empty() && window.direction == Direction::Forwards;
-        let window = Arc::clone(window);
-        suits.then_some(Boundaries { window, before: 1, after: 0, is_running_count: true })
+        let (window, extent) = (Arc::clone(window), Extent { rows: [1, 1], micros: None });
+        suits.then_some(Boundaries { window, extent, is_running_count: true })
     }
 
     /// The window that this one is stacked on, if it has one in its `input` and both can be run by stretches.
@@ -128,9 +142,9 @@ impl Boundaries {
 
     /// The end of a stretch at which this window over `input` leaves all of its unfinished rows, if there is one.
     fn unfinished_end(&self, input: &Plan) -> Option<End> {
-        let own = match (self.before, self.after) {
-            (_, 0) => End::First,
-            (0, _) => End::Last,
+        let own = match self.extent {
+            Extent { rows: [_, 0], micros: None } => End::First,
+            Extent { rows: [0, _], micros: None } => End::Last,
             _ => return None,
         };
         let Some(lower) = self.window_below(input) else { return Some(own) };
@@ -162,7 +176,7 @@ impl Boundaries {
 
     /// Whether no row is unfinished but the first of a series in a stretch.
     pub fn leaves_only_first_rows(&self) -> bool {
-        self.before <= 1 && self.after == 0
+        matches!(self.extent, Extent { rows: [0 | 1, 0], micros: None })
     }
 
     /// The number of the time column.
@@ -173,6 +187,15 @@ impl Boundaries {
     /// The columns of the window's input.
     fn input_fields(&self) -> &[Arc<Field>] {
         &self.window.schema.fields()[..self.window.operands.fields().len()]
+    }
+
+    pub(super) fn input_schema(&self) -> SchemaRef {
+        Arc::new(Schema::new(self.input_fields().to_vec()))
+    }
+
+    /// How many of the first columns of the window's output its boundaries have.
+    pub(super) fn carried_columns(&self) -> usize {
+        self.input_fields().len() + usize::from(self.is_running_count)
     }
 
     /// That of the boundaries: the input's columns, each row's number in its series and stretch, and
@@ -194,86 +217,26 @@ impl Boundaries {
         }
     }
 
-    /// The window over `input` in each of the stretches that begin at `starts`, which ascend. Its
-    /// batches are for [`Boundaries::split`].
-    pub fn by_stretches(&self, input: Plan, starts: Vec<i64>) -> Result<Plan> {
-        let (Window { series, time, originals, .. }, columns) = (&*self.window, input.schema());
+    /// `input` [sorted](super::Stretch::is_sorted) by series and time, which can spill.
+    pub fn sorted(&self, input: Plan) -> Result<Plan> {
+        self.window.sorted(input, None)
+    }
+
+    /// The rows of a running count that begins again at each of `starts`, for an `input` that is in no order.
+    pub fn after_a_sort_by_stretches(&self, input: Plan, starts: Vec<i64>) -> Result<Plan> {
+        let (Window { series, time, schema, .. }, columns) = (&*self.window, input.schema());
         let times: Expr = Arc::new(Column::new(columns.field(*time).name(), *time));
         let keys = [&series[..], &[stretch_of(&times, &columns, starts)?]].concat();
-        let marker = |function: Arc<WindowUDF>, arguments: &[Expr], name: &str| {
-            let call = create_udwf_window_expr(&function, arguments, &columns, name.into(), false)?;
-            let (order, frame) = (originals[0].order_by(), Arc::new(WindowFrame::new(Some(true))));
-            Result::<_>::Ok(Arc::new(StandardWindowExpr::new(call, &keys, order, frame)) as _)
-        };
-        let calls = originals.iter().map(|call| partitioned_by(&**call, &keys));
-        let mut calls = calls.collect::<Result<Vec<_>>>()?;
-        calls.push(marker(row_number(), &[], "row_number")?);
-        // These are NULL just if there is no such row.
-        for rows in self.rows_looked_ahead() {
-            let arguments = [lit(true), lit(rows)];
-            calls.push(marker(lead_udwf(), &arguments, &format!("lead({rows})"))?);
-        }
-        let fields = calls.iter().map(|call| call.field()).collect::<Result<Vec<_>>>()?;
-        let schema = Arc::new(Schema::new([self.input_fields(), &fields].concat()));
+        let (calls, schema) = ([partitioned_by(&**self.call(), &keys)?], Arc::clone(schema));
         let window = Window::of_calls(&calls, &columns, schema, *time, Input::InSeriesOrder);
         let window = window.ok_or_else(|| internal_datafusion_err!("a window has changed"))?;
-        Ok(SeriesWindowExec::above(input, Arc::new(window)))
-    }
-
-    /// The window's rows in each of those stretches, for an `input` that is in no order.
-    pub fn after_a_sort_by_stretches(&self, input: Plan, starts: Vec<i64>) -> Result<Plan> {
-        let window = self.by_stretches(input, starts)?;
-        let window = without_series_order(&window)?.unwrap_or(window);
-        let columns = self.window.schema.fields().iter().enumerate().map(|(index, field)| {
-            (Arc::new(Column::new(field.name(), index)) as Expr, field.name().clone())
-        });
-        Ok(ForgetExec::above(Arc::new(ProjectionExec::try_new(columns, window)?)))
-    }
-
-    /// A row is unfinished if it lacks the first of these, and in a boundary if it lacks the last.
-    fn rows_looked_ahead(&self) -> impl Iterator<Item = i64> {
-        let Boundaries { before, after, .. } = *self;
-        [(after > 0).then_some(after), (before > 0).then_some(before + after)].into_iter().flatten()
-    }
-
-    /// The finished rows of `batch`, as the window yields them, and its boundaries, where it has any.
-    pub fn split(&self, batch: &Vectors) -> Result<(Option<Vectors>, Option<RecordBatch>)> {
-        let Boundaries { before, after, .. } = *self;
-        let (output, markers) = batch.columns.split_at(self.window.schema.fields().len());
-        let (numbers, rows) = (markers[0].to_array()?, batch.rows);
-        let numbers = &numbers.as_primitive::<Int64Type>().values()[..rows];
-        let first = |count| BooleanBuffer::collect_bool(rows, |row| numbers[row] <= count);
-        let lacks = |marker: usize| match markers[marker].nulls() {
-            Some(nulls) => !nulls.inner(),
-            None => BooleanBuffer::new_unset(rows),
-        };
-        let is_unfinished = if after > 0 { &first(before) | &lacks(1) } else { first(before) };
-        let mut is_boundary = is_unfinished.clone();
-        if after > 0 {
-            is_boundary |= &first(before + after);
-        }
-        if before > 0 {
-            is_boundary |= &lacks(markers.len() - 1);
-        }
-
-        let only = |columns: Vec<Vector>, kept: BooleanBuffer| match Mask::new(kept) {
-            mask if mask.rows() == 0 => Ok(None),
-            mask if mask.rows() == rows => Ok(Some(Vectors { columns, rows })),
-            mask => Vectors { columns, rows }.filter(&mask).map(Some),
-        };
-        if self.is_running_count {
-            let ends = only(output.to_vec(), is_boundary)?.map(|it| it.to_batch(&self.schema()));
-            return Ok((Some(Vectors { columns: output.to_vec(), rows }), ends.transpose()?));
-        }
-        let finished = only(output.to_vec(), !&is_unfinished)?;
-        let own = [markers[0].clone(), Vector::Plain(Arc::new(BooleanArray::from(is_unfinished)))];
-        let boundaries = only([&output[..self.input_fields().len()], &own].concat(), is_boundary)?;
-        Ok((finished, boundaries.map(|it| it.to_batch(&self.schema())).transpose()?))
+        Ok(ForgetExec::above(window.after_a_sort(input, None)?))
     }
 
     /// The `rows` of its input that owe something to those which `lower` had left unfinished, as boundaries.
     pub fn as_boundaries(&self, rows: Plan, lower: &Boundaries) -> Result<Plan> {
-        let (schema, number) = (self.schema(), if lower.after == 0 { 0 } else { i64::MAX });
+        let (schema, number) =
+            (self.schema(), if lower.extent.rows[1] == 0 { 0 } else { i64::MAX });
         let columns = self.input_fields().iter().enumerate();
         let columns = columns.map(|(index, field)| Arc::new(Column::new(field.name(), index)) as _);
         let columns = columns.chain([lit(number), lit(true)]);
@@ -299,21 +262,17 @@ fn column_of(expr: &Expr) -> Option<usize> {
     expr.downcast_ref().map(Column::index)
 }
 
-/// `call` with these `keys` as its `PARTITION BY`.
+/// `call`, which is a running count, with these `keys` as its `PARTITION BY`.
 fn partitioned_by(call: &dyn WindowExpr, keys: &[Expr]) -> Result<Arc<dyn WindowExpr>> {
     let (order, frame) = (call.order_by(), Arc::clone(call.get_window_frame()));
     if let Some(standard) = call.as_any().downcast_ref::<StandardWindowExpr>() {
         let function = Arc::clone(standard.get_standard_func_expr());
         return Ok(Arc::new(StandardWindowExpr::new(function, keys, order, frame)));
     }
-    if let Some(running) = call.as_any().downcast_ref::<PlainAggregateWindowExpr>() {
-        let function = Arc::new(running.get_aggregate_expr().clone());
-        return Ok(Arc::new(PlainAggregateWindowExpr::new(function, keys, order, frame, None)));
-    }
-    let moving = (call.as_any().downcast_ref::<SlidingAggregateWindowExpr>())
-        .ok_or_else(|| internal_datafusion_err!("{} has no moving frame", call.name()))?;
-    let function = Arc::new(moving.get_aggregate_expr().clone());
-    Ok(Arc::new(SlidingAggregateWindowExpr::new(function, keys, order, frame, None)))
+    let running = (call.as_any().downcast_ref::<PlainAggregateWindowExpr>())
+        .ok_or_else(|| internal_datafusion_err!("{} has no running frame", call.name()))?;
+    let function = Arc::new(running.get_aggregate_expr().clone());
+    Ok(Arc::new(PlainAggregateWindowExpr::new(function, keys, order, frame, None)))
 }
 
 /// How many of `starts` are no later than `time`.

@@ -5,6 +5,8 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use apiary_exec::scan::{Calculator, Gather, Runs, Vectors};
+use arrow::array::RecordBatch;
+use arrow::buffer::ScalarBuffer;
 use arrow::datatypes::{Schema, SchemaRef};
 use datafusion::common::{Result, internal_err};
 use datafusion::execution::TaskContext;
@@ -14,7 +16,7 @@ use datafusion::physical_plan::aggregates::order::GroupOrdering;
 
 use super::functions::{Evaluator, Needed};
 use super::rows::{Keys, Partition, Rows, Series};
-use super::{Input, Window};
+use super::{Evaluation, Input, Step, Window};
 use crate::optimizer::fusion::calculator;
 
 /// Kept rows are copied whenever their series is answered. New rows wait until there is one for so
@@ -22,16 +24,44 @@ use crate::optimizer::fusion::calculator;
 const KEPT_ROWS_PER_NEW_ROW: usize = 6;
 
 /// A batch that is charged to the query while it is held.
-struct Held {
+pub(super) struct Held {
     batch: Vectors,
     _memory: MemoryReservation,
 }
 
-/// Some rows of one series.
-struct Run {
-    held: Arc<Held>,
-    rows: Range<usize>,
+impl Held {
+    /// `None` if there are no `rows`.
+    pub(super) fn run(self: &Arc<Self>, rows: Range<usize>) -> Option<Run> {
+        (!rows.is_empty()).then(|| Run { held: Arc::clone(self), rows })
+    }
 }
+
+/// Some rows of one series.
+pub(super) struct Run {
+    held: Arc<Held>,
+    pub(super) rows: Range<usize>,
+}
+
+impl Run {
+    /// Some of its `rows`, counted from its first.
+    pub(super) fn part(&self, rows: Range<usize>) -> Option<Run> {
+        self.held.run(self.rows.start + rows.start..self.rows.start + rows.end)
+    }
+
+    pub(super) fn push_to<'a>(&'a self, rows: &mut Gather<'a>) {
+        rows.push(&self.held.batch, self.rows.clone());
+    }
+}
+
+/// Some of a window's output.
+pub(super) struct Answers {
+    pub(super) batch: Vectors,
+    /// The number of the series of each partition in it, and its rows.
+    pub(super) series: Vec<(usize, Range<usize>)>,
+}
+
+/// The runs of a batch, each with the number of its series, and the batch's instants if it is in series order.
+type Numbered = (Vec<(usize, Run)>, ScalarBuffer<i64>);
 
 #[derive(Default)]
 struct State {
@@ -98,7 +128,8 @@ impl Buffer {
         })
     }
 
-    pub(super) fn push(&mut self, batch: Vectors) -> Result<()> {
+    /// Cuts the next `batch` of the input into runs, which are then to be [added](Self::add).
+    pub(super) fn runs_of(&mut self, batch: Vectors) -> Result<Numbered> {
         let (mut runs, mut numbers) = (Runs::one(batch.rows), vec![0]);
         if let Some(known) = &mut self.numbers {
             let keys = self.series_keys.apply(&batch)?;
@@ -106,19 +137,28 @@ impl Buffer {
             known.intern(&keys.first_of_each(&runs)?, &mut numbers)?;
         }
         self.states.resize_with(self.numbers.as_ref().map_or(1, |it| it.len()), State::default);
+        let mut instants = Vec::new().into();
         if self.window.input == Input::InSeriesOrder {
-            self.check_order(&batch, &runs, &numbers)?;
+            instants = self.window.instants_of(&batch)?;
+            self.check_order(&instants, &runs, &numbers)?;
         }
-        self.new_rows += batch.rows;
         let held = self.hold(batch.with_small_dictionaries()?, runs.len())?;
-        for (number, rows) in numbers.into_iter().zip(runs.ranges()) {
-            let state = &mut self.states[number];
-            if state.new.is_empty() {
-                self.waiting.push_back(number);
-                self.kept_rows += state.kept_rows();
-            }
-            state.new.push(Run { held: Arc::clone(&held), rows });
+        let runs = runs.ranges().map(|rows| Run { held: Arc::clone(&held), rows });
+        Ok((numbers.into_iter().zip(runs).collect(), instants))
+    }
+
+    pub(super) fn add(&mut self, series: usize, run: Run) {
+        let state = &mut self.states[series];
+        if state.new.is_empty() {
+            self.waiting.push_back(series);
+            self.kept_rows += state.kept_rows();
         }
+        self.new_rows += run.rows.len();
+        state.new.push(run);
+    }
+
+    /// Decides whether the rows that have been added are to be answered yet, and charges the query for its state.
+    pub(super) fn weigh(&mut self) -> Result<()> {
         if self.new_rows * KEPT_ROWS_PER_NEW_ROW >= self.kept_rows {
             (self.new_rows, self.kept_rows) = (0, 0);
         }
@@ -128,9 +168,8 @@ impl Buffer {
             .try_resize(evaluators + numbers + self.states.capacity() * size_of::<(State, i64)>())
     }
 
-    /// Fails unless each of the `runs` of `batch` carries on the series with its number in order of time.
-    fn check_order(&mut self, batch: &Vectors, runs: &Runs, numbers: &[usize]) -> Result<()> {
-        let instants = self.window.direction.instants(&batch.columns[self.window.time].to_array()?);
+    /// Fails unless each of the `runs` of `instants` carries on the series with its number in order of time.
+    fn check_order(&mut self, instants: &[i64], runs: &Runs, numbers: &[usize]) -> Result<()> {
         self.reached.resize(self.states.len(), i64::MIN);
         for (&number, rows) in numbers.iter().zip(runs.ranges()) {
             let before = std::mem::replace(&mut self.reached[number], instants[rows.end - 1]);
@@ -149,8 +188,13 @@ impl Buffer {
         (self.has_ended, self.new_rows) = (true, 0);
     }
 
-    /// Output for some of the series, which may have no rows. `None` if more input is needed.
-    pub(super) fn answer_some(&mut self) -> Result<Option<Vectors>> {
+    pub(super) fn has_ended(&self) -> bool {
+        self.has_ended
+    }
+
+    /// Output for some of the series, which may have no rows. `None` if more input is needed. Once that has
+    /// ended, all the remaining rows of a series come together.
+    pub(super) fn answer_series(&mut self) -> Result<Option<Answers>> {
         if self.new_rows > 0 || self.waiting.is_empty() {
             return Ok(None);
         }
@@ -162,18 +206,21 @@ impl Buffer {
         let mut needed: Vec<_> =
             due.iter().filter(|it| it.is_open).map(needs_last_answered).collect();
 
-        let mut output = Vectors::default();
+        let (mut output, mut series) = (Vectors::default(), Vec::with_capacity(due.len()));
         if !due.is_empty() {
             let mut answered = Gather::default();
-            due.iter()
-                .for_each(|it| answered.push(&unanswered, it.among_unanswered(it.due.clone())));
+            for partition in &due {
+                let start = answered.rows();
+                answered.push(&unanswered, partition.among_unanswered(partition.due.clone()));
+                series.push((partition.series, start..answered.rows()));
+            }
             output = answered.finish()?;
             for (evaluator, call) in self.evaluators.iter_mut().zip(&self.window.calls) {
                 output.columns.push(evaluator.evaluate(call, &rows, &due, &mut needed)?);
             }
         }
         self.keep((&unanswered, &rows.batch), &partitions, needed)?;
-        Ok(Some(output))
+        Ok(Some(Answers { batch: output, series }))
     }
 
     /// The unanswered rows of the next few series that are waiting, and all of their rows as the
@@ -198,13 +245,13 @@ impl Buffer {
         }
         let mut unanswered = Gather::default();
         for run in states.iter().flat_map(|state| state.unanswered.iter().chain(&state.new)) {
-            unanswered.push(&run.held.batch, run.rows.clone());
+            run.push_to(&mut unanswered);
         }
         let unanswered = self.keys.break_ties(&self.window, unanswered.finish()?, &series)?;
 
         let (operands, mut all) = (self.window.operands_of(&unanswered), Gather::default());
         for (state, series) in states.iter().zip(&series) {
-            state.answered.iter().for_each(|run| all.push(&run.held.batch, run.rows.clone()));
+            state.answered.iter().for_each(|run| run.push_to(&mut all));
             all.push(&operands, series.unanswered());
         }
         let rows = Rows::new(&self.window, &mut self.keys, all.finish()?)?;
@@ -240,19 +287,33 @@ impl Buffer {
         // Copies of their own, or a series that has gone silent would hold on to a whole batch.
         let behind = self.hold(behind.finish()?.compacted()?, 0)?;
         let ahead = self.hold(ahead.finish()?.compacted()?, 0)?;
-        let run = |held, rows: Range<usize>| {
-            (!rows.is_empty()).then(|| Run { held: Arc::clone(held), rows })
-        };
         for (number, answered, unanswered) in kept {
-            let (answered, unanswered) = (run(&behind, answered), run(&ahead, unanswered));
+            let (answered, unanswered) = (behind.run(answered), ahead.run(unanswered));
             self.states[number] = State { answered, unanswered, new: Vec::new() };
         }
         Ok(())
     }
 
-    fn hold(&self, batch: Vectors, runs: usize) -> Result<Arc<Held>> {
+    pub(super) fn hold(&self, batch: Vectors, runs: usize) -> Result<Arc<Held>> {
         let memory = self.memory.new_empty();
         memory.try_grow(batch.size_bytes() + runs * size_of::<Run>())?;
         Ok(Arc::new(Held { batch, _memory: memory }))
+    }
+}
+
+impl Evaluation for Buffer {
+    fn push(&mut self, Step { rows, is_last }: Step) -> Result<()> {
+        if let Some(rows) = rows {
+            self.runs_of(rows)?.0.into_iter().for_each(|(series, run)| self.add(series, run));
+            self.weigh()?;
+        }
+        if is_last {
+            self.close();
+        }
+        Ok(())
+    }
+
+    fn answer_some(&mut self) -> Result<Option<(Vectors, Option<RecordBatch>)>> {
+        Ok(self.answer_series()?.map(|answers| (answers.batch, None)))
     }
 }

@@ -10,18 +10,22 @@
 mod boundaries;
 mod buffer;
 mod call;
+mod ends;
 mod filter;
 mod frame;
 mod functions;
+mod halo;
 mod reach;
 mod rows;
 mod series;
 mod sorted;
+mod stretch;
 
 use std::fmt;
 use std::sync::Arc;
 
-use arrow::array::new_null_array;
+use arrow::array::{RecordBatch, new_null_array};
+use arrow::buffer::ScalarBuffer;
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef, TimeUnit};
 use datafusion::common::Result;
 use datafusion::execution::TaskContext;
@@ -35,15 +39,19 @@ use datafusion::physical_plan::repartition::RepartitionExec;
 use datafusion::physical_plan::sorts::sort::SortExec;
 use datafusion::physical_plan::windows::{BoundedWindowAggExec, WindowAggExec, WindowExpr};
 use datafusion::physical_plan::{ExecutionPlanProperties, InputOrderMode, Partitioning};
+use futures::future::ready;
+use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
 
 pub use self::boundaries::Boundaries;
 use self::buffer::Buffer;
 use self::call::Call;
 pub use self::filter::FilterWindowArguments;
+pub use self::halo::{Halo, MOST_HALO_MICROS};
 pub use self::reach::{Reach, bucket_of};
 pub use self::series::SeriesWindowExec;
 pub use self::sorted::{EvaluateSortedWindows, SortedWindowExec};
+pub use self::stretch::{Seam, Splits, Stretch};
 use apiary_dialect::functions::time::is_utc;
 use apiary_dialect::limits::limited_window;
 use apiary_exec::runtime::meter::Meter;
@@ -160,10 +168,9 @@ impl Window {
         })
     }
 
-    /// The same rows by way of a sort, which can spill and needs no order of `input`. Rows that tie
-    /// are put in order of `last_key`.
-    fn after_a_sort(&self, input: Plan, last_key: Option<PhysicalSortExpr>) -> Result<Plan> {
-        let calls = self.originals.clone();
+    /// `input` in order of the window's keys. Rows that tie are put in order of `last_key`.
+    fn sorted(&self, input: Plan, last_key: Option<PhysicalSortExpr>) -> Result<Plan> {
+        let calls = &self.originals;
         let keys = calls[0].partition_by().iter().cloned().map(PhysicalSortExpr::new_default);
         let order = keys.chain(calls[0].order_by().to_vec()).chain(last_key);
         let order = LexOrdering::new(order).expect("one of them has the time");
@@ -175,7 +182,13 @@ impl Window {
                 Arc::new(RepartitionExec::try_new(input, by_keys)?)
             }
         };
-        let sorted = Arc::new(SortExec::new(order, dealt).with_preserve_partitioning(true));
+        Ok(Arc::new(SortExec::new(order, dealt).with_preserve_partitioning(true)))
+    }
+
+    /// The same rows by way of that sort, which can spill and needs no order of `input`.
+    fn after_a_sort(&self, input: Plan, last_key: Option<PhysicalSortExpr>) -> Result<Plan> {
+        let partitions = input.output_partitioning().partition_count();
+        let (calls, sorted) = (self.originals.clone(), self.sorted(input, last_key)?);
         let window: Plan = match calls.iter().all(|call| call.uses_bounded_memory()) {
             true => Arc::new(BoundedWindowAggExec::try_new(
                 calls,
@@ -198,6 +211,11 @@ impl Window {
         self.input == Input::InSeriesOrder && !self.tie_breaks.is_empty()
     }
 
+    /// The times of `rows`, which are never NULL, as numbers that rise in the window's order.
+    fn instants_of(&self, rows: &Vectors) -> Result<ScalarBuffer<i64>> {
+        Ok(self.direction.instants(&rows.columns[self.time].to_array()?))
+    }
+
     fn operands_of(&self, input: &Vectors) -> Vectors {
         let columns = input.columns.iter().zip(self.operands.fields());
         let columns = columns.map(|(column, field)| match field.data_type() {
@@ -214,35 +232,70 @@ impl Window {
         context: Arc<TaskContext>,
         metrics: &ExecutionPlanMetricsSet,
     ) -> Result<VectorStream> {
-        let mut buffer = Buffer::new(self, input.schema(), partition, &context)?;
-        let meter = Meter::new(partition, &context);
-        let metrics = BaselineMetrics::new(metrics, partition);
-        let batch_rows = context.session_config().batch_size();
-        let mut input = vectors_of(input, partition, context)?;
-        let batches = async_stream::try_stream! {
-            let mut has_ended = false;
-            while !has_ended {
-                let batch = input.try_next().await?;
-                has_ended = batch.is_none();
-                let mut timer = metrics.elapsed_compute().timer();
-                match batch {
-                    Some(batch) => buffer.push(batch)?,
-                    None => buffer.close(),
-                }
-                while let Some(batch) = meter.during(|| buffer.answer_some())? {
-                    timer.stop();
-                    metrics.record_output(batch.rows);
-                    for first in (0..batch.rows).step_by(2 * batch_rows) {
-                        yield batch.slice(first..batch.rows.min(first + 2 * batch_rows));
-                    }
-                    meter.reset();
-                    tokio::task::coop::consume_budget().await;
-                    timer.restart();
-                }
-            }
-        };
-        Ok(batches.boxed())
+        let (window, columns, of_query) = (Arc::clone(self), input.schema(), Arc::clone(&context));
+        let begin = move || Buffer::new(&window, Arc::clone(&columns), partition, &of_query);
+        let steps = Step::of(vectors_of(input, partition, Arc::clone(&context))?);
+        let answers = evaluate(steps, begin, partition, &context, metrics);
+        Ok(answers.try_filter_map(|(rows, _)| ready(Ok(rows))).boxed())
     }
+}
+
+/// The next of a window's input.
+struct Step {
+    rows: Option<Vectors>,
+    /// Whether every series so far ends with them.
+    is_last: bool,
+}
+
+impl Step {
+    fn of(input: VectorStream) -> BoxStream<'static, Result<Step>> {
+        let steps = input.map_ok(|rows| Step { rows: Some(rows), is_last: false });
+        steps.chain(stream::iter([Ok(Step { rows: None, is_last: true })])).boxed()
+    }
+}
+
+/// The state of one partition of a window.
+trait Evaluation: Send + 'static {
+    fn push(&mut self, step: Step) -> Result<()>;
+
+    /// Some rows, perhaps none, and any that are put aside. `None` if more input is needed.
+    fn answer_some(&mut self) -> Result<Option<(Vectors, Option<RecordBatch>)>>;
+}
+
+/// Puts `steps` through an evaluation, of which it has `begin` make another after each last step.
+fn evaluate<E: Evaluation>(
+    mut steps: BoxStream<'static, Result<Step>>,
+    begin: impl Fn() -> Result<E> + Send + 'static,
+    partition: usize,
+    context: &Arc<TaskContext>,
+    metrics: &ExecutionPlanMetricsSet,
+) -> Splits {
+    let meter = Meter::new(partition, context);
+    let metrics = BaselineMetrics::new(metrics, partition);
+    let batch_rows = context.session_config().batch_size();
+    let batches = async_stream::try_stream! {
+        let mut unfinished = None;
+        while let Some(step) = steps.try_next().await? {
+            let mut timer = metrics.elapsed_compute().timer();
+            let (mut evaluation, is_last) = (unfinished.take().map_or_else(&begin, Ok)?, step.is_last);
+            evaluation.push(step)?;
+            while let Some((batch, aside)) = meter.during(|| evaluation.answer_some())? {
+                timer.stop();
+                metrics.record_output(batch.rows);
+                for first in (0..batch.rows).step_by(2 * batch_rows) {
+                    yield (Some(batch.slice(first..batch.rows.min(first + 2 * batch_rows))), None);
+                }
+                if aside.is_some() {
+                    yield (None, aside);
+                }
+                meter.reset();
+                tokio::task::coop::consume_budget().await;
+                timer.restart();
+            }
+            unfinished = (!is_last).then_some(evaluation);
+        }
+    };
+    batches.boxed()
 }
 
 impl fmt::Display for Window {

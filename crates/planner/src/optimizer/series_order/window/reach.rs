@@ -5,8 +5,7 @@ use datafusion::physical_expr::ScalarFunctionExpr;
 use datafusion::physical_expr::expressions::{Column, Literal};
 use datafusion::physical_plan::projection::ProjectionExec;
 
-use super::call::Function;
-use super::frame::Bound;
+use super::boundaries::Extent;
 use super::{Direction, Expr, Plan, Window, rises_with};
 
 const SECOND_MICROS: i64 = 1_000_000;
@@ -38,19 +37,9 @@ impl Reach {
         if let Some(bucket_micros) = periods.filter_map(width_micros).min() {
             return Some(Reach { bucket_micros, ..Reach::INSTANT });
         }
-        let (mut behind, mut ahead) = (0, 0);
-        for call in &window.calls {
-            for bound in [call.frame.start, call.frame.end] {
-                match bound {
-                    _ if matches!(call.function, Function::Number(_)) => return None,
-                    Bound::Unbounded | Bound::Rows(_) => return None,
-                    Bound::Peers => {}
-                    Bound::Micros(offset) => {
-                        (behind, ahead) = (behind.max(offset.saturating_neg()), ahead.max(offset));
-                    }
-                }
-            }
-        }
+        let Extent { rows: [0, 0], micros: Some([behind, ahead]) } = Extent::of(window)? else {
+            return None;
+        };
         let (before_micros, after_micros) = match window.direction {
             Direction::Forwards => (behind, ahead),
             Direction::Backwards => (ahead, behind),

@@ -163,20 +163,31 @@ impl Keys {
         if !window.breaks_ties() {
             return Ok(batch);
         }
-        let instants = window.direction.instants(&batch.columns[window.time].to_array()?);
+        let instants = window.instants_of(&batch)?;
         let keys = self.tie_breaks.apply(&window.operands_of(&batch))?.to_arrays()?;
         let keys = (keys.into_iter().zip(&window.tie_breaks))
             .map(|(values, key)| SortColumn { values, options: Some(key.options) });
-        let keys = LexicographicalComparator::try_new(&Vec::from_iter(keys))?;
-        let mut order = Vec::from_iter(0..batch.rows as u32);
-        for series in series {
-            let are_tied = |&a: &u32, &b: &u32| instants[a as usize] == instants[b as usize];
-            for tied in order[series.unanswered()].chunk_by_mut(are_tied) {
-                tied.sort_by(|&a, &b| keys.compare(a as usize, b as usize));
-            }
-        }
-        if order.is_sorted() { Ok(batch) } else { batch.take(&order.into()) }
+        let unanswered = series.iter().map(Series::unanswered);
+        with_ties_sorted(batch, &instants, &Vec::from_iter(keys), unanswered)
     }
+}
+
+/// `batch`, in each of whose `series` the rows of equal `instants` are put in order of `keys`.
+pub(super) fn with_ties_sorted(
+    batch: Vectors,
+    instants: &[i64],
+    keys: &[SortColumn],
+    series: impl Iterator<Item = Range<usize>>,
+) -> Result<Vectors> {
+    let keys = LexicographicalComparator::try_new(keys)?;
+    let mut order = Vec::from_iter(0..batch.rows as u32);
+    for rows in series {
+        let are_tied = |&a: &u32, &b: &u32| instants[a as usize] == instants[b as usize];
+        for tied in order[rows].chunk_by_mut(are_tied) {
+            tied.sort_by(|&a, &b| keys.compare(a as usize, b as usize));
+        }
+    }
+    if order.is_sorted() { Ok(batch) } else { batch.take(&order.into()) }
 }
 
 /// For each row but the first, whether any of `columns` differs from the row before.

@@ -21,8 +21,8 @@ use crate::optimizer::series_order::requirement::{self, Requirement, Scans, copi
 /// Yields the rows of its input with a column for each function, still in series order.
 #[derive(Debug)]
 pub struct SeriesWindowExec {
-    window: Arc<Window>,
-    input: Plan,
+    pub(super) window: Arc<Window>,
+    pub(super) input: Plan,
     properties: Arc<PlanProperties>,
     metrics: ExecutionPlanMetricsSet,
 }
@@ -59,7 +59,7 @@ impl SeriesWindowExec {
         let keys = Vec::from_iter(window.series.iter().filter_map(|key| copied_column(key, input)));
         let looks_near = match super::Reach::of(&window, input) {
             Some(reach) => reach.margin_micros() > 0,
-            None => Boundaries::of(&window).is_some(),
+            None => Boundaries::of(&window).is_some_and(|it| it.are_few()),
         };
         let goes_forwards = window.direction == Direction::Forwards;
         (looks_near && goes_forwards && !keys.is_empty() && suits(&keys, time)).then(|| {
@@ -89,7 +89,8 @@ impl SeriesWindowExec {
 
     pub(in crate::optimizer::series_order) fn boundaries(&self) -> Option<Boundaries> {
         // One that begins again in each bucket of time leaves no row unfinished.
-        Boundaries::of(&self.window).filter(|_| self.reach().is_none())
+        Boundaries::of(&self.window)
+            .filter(|it| it.are_few() && self.reach().is_none() || self.halo().is_some())
     }
 
     pub(in crate::optimizer::series_order) fn running_count(&self) -> Option<Boundaries> {

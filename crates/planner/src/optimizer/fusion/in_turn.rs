@@ -3,6 +3,7 @@
 use std::fmt;
 use std::sync::Arc;
 
+use apiary_exec::scan::VectorStream;
 use datafusion::common::Result;
 use datafusion::common::tree_node::TreeNodeRecursion;
 use datafusion::execution::{SendableRecordBatchStream, TaskContext};
@@ -12,15 +13,31 @@ use datafusion::physical_plan::{DisplayAs, DisplayFormatType, ExecutionPlan, Pla
 use futures::{StreamExt, TryStreamExt, stream};
 
 use super::Plan;
+use super::compute::{vectors_of, yields_vectors};
 
 /// Each partition has the rows of that partition of every input. An input is started only when the one
 /// before has ended, and has let go of its memory.
 #[derive(Debug)]
-struct InTurnExec(Vec<Plan>);
+pub(super) struct InTurnExec(Vec<Plan>);
 
 /// The rows of each of `plans` in turn. There must be one, and all must be alike and promise no order.
-pub(super) fn in_turn(mut plans: Vec<Plan>) -> Plan {
+pub fn in_turn(mut plans: Vec<Plan>) -> Plan {
     if plans.len() == 1 { plans.remove(0) } else { Arc::new(InTurnExec(plans)) }
+}
+
+impl InTurnExec {
+    pub(super) fn yields_vectors(&self) -> bool {
+        self.0.iter().all(yields_vectors)
+    }
+
+    pub(super) fn execute_as_vectors(
+        &self,
+        partition: usize,
+        context: Arc<TaskContext>,
+    ) -> VectorStream {
+        let each = move |plan| vectors_of(&plan, partition, Arc::clone(&context));
+        stream::iter(self.0.clone()).map(each).try_flatten().boxed()
+    }
 }
 
 impl DisplayAs for InTurnExec {
