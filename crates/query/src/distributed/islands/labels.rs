@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use apiary_exec::scan::{Vector, VectorStream, Vectors};
 use apiary_planner::optimizer::series_order::Splits;
-use arrow::array::{ArrayRef, AsArray, BooleanArray, Int64Array, RecordBatch};
+use arrow::array::{Array, ArrayRef, AsArray, BooleanArray, Int64Array, RecordBatch};
 use arrow::buffer::BooleanBuffer;
 use arrow::compute::filter_record_batch;
 use arrow::datatypes::{DataType, Field, Int64Type, Schema, SchemaRef, TimestampMicrosecondType};

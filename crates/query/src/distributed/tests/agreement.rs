@@ -47,6 +47,7 @@ pub(super) fn random_sizes(seed: u64) -> Sizes {
     let mut rng = ChaCha8Rng::seed_from_u64(!seed);
     let mut pick = |choices: &[u64]| *choices.choose(&mut rng).unwrap();
     Sizes {
+        halo_file_micros: i64::MAX,
         away: Vec::new(),
         share_rows: 1,
         downloaded_rows: 0,

@@ -14,7 +14,7 @@ use crate::distributed::sizes::Sizes;
 use crate::distributed::tiles::Days;
 use crate::distributed::{Home, Homes, Output, Outputs, placement};
 
-const FILE_ROWS: i64 = 1 << 18;
+pub(super) const FILE_ROWS: i64 = 1 << 18;
 const HOUR_MICROS: i64 = 3_600_000_000;
 const BY_TILES: &str = "Some days of some series to each task";
 const BY_TIME: &str = "Some stretches of time to each task";
@@ -57,11 +57,14 @@ pub(super) fn files() -> [Vec<RecordBatch>; 2] {
 }
 
 pub(super) async fn rig() -> Rig {
+    rig_of(files()).await
+}
+
+pub(super) async fn rig_of([sorted, fresh]: [Vec<RecordBatch>; 2]) -> Rig {
     let mut rig = Rig::new();
     rig.options = [("time_column", "ts"), ("series", "field,sensor")]
         .map(|(k, v)| (k.into(), v.into()))
         .into();
-    let [sorted, fresh] = files();
     rig.add_with_copies("t", &sorted, &fresh).await;
     rig
 }

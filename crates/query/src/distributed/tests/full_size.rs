@@ -10,7 +10,7 @@ use crate::distributed::sizes::{MAX_DIRECT_TASKS, Sizes};
 use crate::distributed::{Home, Homes, Spread};
 
 const FILES: i64 = 13_105;
-const FILE_SECONDS: i64 = 1_200;
+pub(super) const FILE_SECONDS: i64 = 1_200;
 const NODES: usize = 700;
 const COPY_TAG: &str = "apiary.seriesCopy";
 
@@ -95,12 +95,28 @@ async fn scans_of_the_farm_run_on_the_cards_and_no_task_reads_hundreds_of_others
     let running = format!("SELECT count(*) FROM (SELECT x, sum(x) {w} AS it FROM t) WHERE x > it");
     let above_mean = "SELECT count(*) FROM t
         JOIN (SELECT sensor, avg(x * id) AS mean FROM t GROUP BY 1) m USING (sensor) WHERE x > mean";
+    let pulses = "SELECT sensor, count(*) FROM (SELECT *, avg(x) OVER
+        (PARTITION BY sensor ORDER BY ts ROWS BETWEEN 300 PRECEDING AND 1 PRECEDING) AS usual FROM t)
+        WHERE x > 1.1 * usual GROUP BY 1";
+    let wettest_hour = format!(
+        "SELECT sensor, max(hour) FROM (SELECT sensor, sum(step) OVER
+           (PARTITION BY sensor ORDER BY ts RANGE INTERVAL '1 hour' PRECEDING) AS hour FROM
+           (SELECT sensor, ts, greatest(x - lag(x) {w}, 0) AS step FROM t)) GROUP BY 1"
+    );
+    let spells = format!(
+        "SELECT sensor, count(*) FROM (SELECT sensor FROM
+           (SELECT *, count(*) FILTER (WHERE x < 85) {w} AS spell FROM t) WHERE x >= 85
+         GROUP BY sensor, spell HAVING max(ts) - min(ts) > INTERVAL '6 hours') GROUP BY 1"
+    );
     let (everywhere, one_a_day) = (690..=NODES, 150..=183);
     for (sql, tasks) in [
         ("SELECT field, corr(x, id) FROM t GROUP BY 1".to_owned(), &everywhere),
         (drops("t", w), &everywhere),
         (drops("t WHERE field = 3", w), &everywhere),
         (daily.to_owned(), &everywhere),
+        (pulses.to_owned(), &everywhere),
+        (wettest_hour, &everywhere),
+        (spells, &everywhere),
         (running, &everywhere),
         (above_mean.to_owned(), &everywhere),
         (islands("t"), &everywhere),

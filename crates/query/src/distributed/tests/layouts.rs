@@ -5,13 +5,14 @@ use std::sync::Arc;
 
 use apiary_lab::queries::random;
 use apiary_table::series_copy::SeriesCopy;
+use arrow::array::RecordBatch;
 use bytes::Bytes;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use super::agreement::ask;
-use super::copies::{files, rig, sizes};
+use super::copies::{files, rig_of, sizes};
 use crate::distributed::Joins;
 use crate::distributed::sizes::Sizes;
 
@@ -140,17 +141,16 @@ fn stacked_query(rng: &mut ChaCha8Rng) -> String {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
 async fn generated_scans_agree_whatever_has_become_of_the_copies() {
-    check(query).await;
+    check_on(files(), query).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
 async fn generated_stacks_of_windows_agree_whatever_has_become_of_the_copies() {
-    check(stacked_query).await;
+    check_on(files(), stacked_query).await;
 }
 
-async fn check(query: fn(&mut ChaCha8Rng) -> String) {
-    let mut rig = rig().await;
-    let files = files().concat();
+pub(super) async fn check_on(files: [Vec<RecordBatch>; 2], query: fn(&mut ChaCha8Rng) -> String) {
+    let (mut rig, files) = (rig_of(files.clone()).await, files.concat());
     rig.options.clear();
     rig.add("plain", Arc::clone(files[0].schema_ref()), files).await;
     let mut copies = Vec::new();

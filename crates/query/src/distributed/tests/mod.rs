@@ -1,6 +1,7 @@
 mod agreement;
 mod copies;
 mod full_size;
+mod halos;
 mod islands;
 mod layouts;
 mod proof;

@@ -248,7 +248,11 @@ impl Rig {
 
     /// Runs stages until the plan can answer.
     pub(super) async fn run(&self, plan: &StagedPlan) -> Result<Outputs> {
-        let mut outputs = Outputs::new();
+        self.run_on(plan, Outputs::new()).await
+    }
+
+    /// The same, given the `outputs` of the first stages.
+    pub(super) async fn run_on(&self, plan: &StagedPlan, mut outputs: Outputs) -> Result<Outputs> {
         while !plan.can_answer(&outputs) {
             let stage = outputs.len();
             let tasks = stream::iter(0..plan.tasks_needed(stage, &outputs));
