@@ -16,6 +16,7 @@ pub mod singly;
 mod twice;
 mod twin;
 pub mod vet;
+pub mod windows;
 
 use std::collections::BTreeMap;
 use std::fmt;
