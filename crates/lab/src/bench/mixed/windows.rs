@@ -48,7 +48,7 @@ const QUESTIONS: [(&str, &str); 6] = [
         "islands",
         "SELECT sensor, count(*) FROM (SELECT sensor FROM
              (SELECT *, count(*) FILTER (WHERE NOT risky) OVER (w) AS spell FROM
-                 (SELECT sensor, ts, humidity >= 85 AND air_temp >= 10 AS risky FROM chosen WHERE air_temp IS NOT NULL) AS a) AS b
+                 (SELECT sensor, ts, moisture < 25 AND air_temp >= 10 AS risky FROM chosen WHERE air_temp IS NOT NULL) AS a) AS b
              WHERE risky GROUP BY sensor, spell HAVING max(ts) - min(ts) > INTERVAL '10 minutes') AS s
          GROUP BY 1 ORDER BY 1",
     ),

@@ -180,6 +180,15 @@ fn fuse_one(operator: &Plan) -> Result<Option<Plan>> {
 fn fuse_filter(filter: &FilterExec) -> Option<Plan> {
     let mut pipeline = Pipeline::of(filter.input()).filter(|_| filter.fetch().is_none())?;
     pipeline.keep(filter.predicate())?;
+    // A scan in series order must yield its columns as they are, but it can leave rows out before it merges them.
+    let filtered: Plan;
+    if let Some(scan) = filter.input().downcast_ref::<ScanExec>()
+        && scan.is_in_series_order()
+        && scan.computation().conditions.is_empty()
+    {
+        filtered = Arc::new(scan.computing(pipeline.computation, scan.properties()));
+        pipeline = Pipeline::of(&filtered)?;
+    }
     pipeline.choose(filter.projection().as_deref());
     Some(pipeline.in_place_of(filter))
 }

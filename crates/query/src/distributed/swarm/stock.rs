@@ -97,17 +97,23 @@ impl Allotment {
             let times = skipping::span(snapshot.definition(), entry).unwrap_or(Stretches::ALL_TIME);
             self.even_bytes += copy.size_bytes / homes.len().max(1) as u64;
             let index_bytes = copy.size_bytes - copy.index_range().start;
+            // A card may hold one share for several days, and keeps it once, at its best rank.
+            let mut by_shares = BTreeMap::<_, Vec<(usize, Option<usize>)>>::new();
             for place in days.holding(&times, file.rows) {
-                let share_bytes = copy.size_bytes.div_ceil(place.shares as u64);
-                let runs = known
-                    .entry(place)
-                    .or_insert_with(|| ranks_in(place))
-                    .chunk_by(|a, b| a.1 == b.1);
+                let ranks = known.entry(place).or_insert_with(|| ranks_in(place));
+                let best = by_shares.entry(place.shares).or_insert_with(|| ranks.clone());
+                for ((_, best), (_, rank)) in best.iter_mut().zip(ranks) {
+                    *best = best.iter().chain(&*rank).copied().min();
+                }
+            }
+            for (shares, ranks) in by_shares {
+                let share_bytes = copy.size_bytes.div_ceil(shares as u64);
+                let runs = ranks.chunk_by(|a, b| a.1 == b.1);
                 for run in
                     runs.flat_map(|run| run.chunks((BYTES_AT_ONCE / share_bytes).max(1) as usize))
                 {
                     let (first, Some(rank)) = run[0] else { continue };
-                    let share = Share::among(first..first + run.len(), place.shares);
+                    let share = Share::among(first..first + run.len(), shares);
                     let bytes = share_bytes * run.len() as u64 + index_bytes;
                     self.parts[rank].push(Part {
                         file: file.clone(),

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::Arc;
 
-use apiary_exec::scan::{Calculator, Gather, Runs, Vectors};
+use apiary_exec::scan::{Calculator, Gather, Runs, Vector, Vectors};
 use arrow::array::RecordBatch;
 use arrow::buffer::ScalarBuffer;
 use arrow::datatypes::{Schema, SchemaRef};
@@ -22,6 +22,9 @@ use crate::optimizer::fusion::calculator;
 /// Kept rows are copied whenever their series is answered. New rows wait until there is one for so
 /// many kept ones, or a long frame would cost its length for every batch.
 const KEPT_ROWS_PER_NEW_ROW: usize = 6;
+
+/// While they are no more than this, and so take little memory, they wait until they are twice as many as the kept ones.
+const FEW_NEW_ROWS: usize = 256 * 1024;
 
 /// A batch that is charged to the query while it is held.
 pub(super) struct Held {
@@ -159,7 +162,8 @@ impl Buffer {
 
     /// Decides whether the rows that have been added are to be answered yet, and charges the query for its state.
     pub(super) fn weigh(&mut self) -> Result<()> {
-        if self.new_rows * KEPT_ROWS_PER_NEW_ROW >= self.kept_rows {
+        let wanted_rows = (2 * self.kept_rows).min(FEW_NEW_ROWS);
+        if self.new_rows >= wanted_rows.max(self.kept_rows / KEPT_ROWS_PER_NEW_ROW) {
             (self.new_rows, self.kept_rows) = (0, 0);
         }
         let evaluators = self.evaluators.iter().map(Evaluator::size).sum::<usize>();
@@ -247,7 +251,13 @@ impl Buffer {
         for run in states.iter().flat_map(|state| state.unanswered.iter().chain(&state.new)) {
             run.push_to(&mut unanswered);
         }
-        let unanswered = self.keys.break_ties(&self.window, unanswered.finish()?, &series)?;
+        let mut unanswered = self.keys.break_ties(&self.window, unanswered.finish()?, &series)?;
+        // Once, and not again for whatever compares them with the answers.
+        for (column, operand) in unanswered.columns.iter_mut().zip(self.window.operands.fields()) {
+            if matches!(column, Vector::Keys(..)) && operand.data_type().is_primitive() {
+                *column = Vector::Plain(column.to_array()?);
+            }
+        }
 
         let (operands, mut all) = (self.window.operands_of(&unanswered), Gather::default());
         for (state, series) in states.iter().zip(&series) {
