@@ -1,13 +1,15 @@
 //! One task's part of an operator that has two outputs: its finished rows, and its [boundaries](super::by_time).
 //!
-//! It is the boundaries that are pulled, and they push the finished rows. So the boundaries are whole even if
-//! what reads those has had enough.
+//! Whatever reads the finished rows runs the operator, so that it has them while they are in the processor's cache.
+//! The boundaries go through a channel. If that reader has had enough, or never begins, the reader of the
+//! boundaries runs the rest. So they are always whole.
 
 use std::sync::Arc;
 
 use apiary_exec::scan::{VectorStream, Vectors, coalesced};
 use apiary_planner::optimizer::fusion::{VectorSourceExec, vectors_of};
 use apiary_planner::optimizer::series_order::{Splits, Stretch};
+use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
 use datafusion::common::{DataFusionError, Result, internal_datafusion_err};
 use datafusion::execution::memory_pool::MemoryConsumer;
@@ -18,10 +20,9 @@ use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
 use datafusion::physical_plan::{
     ExecutionPlanProperties, replace_children_if_necessary as with_children,
 };
-use futures::{FutureExt, StreamExt, TryStreamExt};
+use futures::{FutureExt, StreamExt, stream};
 use parking_lot::Mutex;
-use tokio::sync::mpsc;
-use tokio_util::sync::CancellationToken;
+use tokio::sync::{mpsc, oneshot};
 
 use super::by_time::{self, Keys};
 use super::input::InputExec;
@@ -41,8 +42,52 @@ pub(super) struct Fork {
     pub(super) keys: Keys,
     schema: SchemaRef,
     source: Box<Source>,
-    finished: Vec<mpsc::Sender<Vectors>>,
-    may_start: CancellationToken,
+    partitions: usize,
+    /// Shared with the plan that yields the finished rows, and then left to that.
+    lanes: Arc<OneEach<Lane>>,
+}
+
+/// One partition of the operator, in the hands of the reader of its finished rows.
+struct Lane {
+    /// It has not begun until it is polled.
+    splits: Splits,
+    aside: mpsc::Sender<Result<RecordBatch>>,
+    rest: Option<oneshot::Sender<Splits>>,
+}
+
+impl Lane {
+    fn finished(mut self) -> VectorStream {
+        let batches = async_stream::try_stream! {
+            loop {
+                // With room for them first, no boundaries are held here when this is dropped.
+                let room = self.aside.clone().reserve_owned().await.ok();
+                let (finished, aside) = match self.splits.next().await {
+                    None => break,
+                    Some(Ok((finished, aside))) => (Ok(finished), aside.map(Ok)),
+                    Some(Err(error)) => {
+                        let error = Arc::new(error);
+                        let shared = || DataFusionError::Shared(Arc::clone(&error));
+                        (Err(shared()), Some(Err(shared())))
+                    }
+                };
+                if let Some((room, aside)) = room.zip(aside) {
+                    room.send(aside);
+                }
+                if let Some(finished) = finished?.filter(|it| it.rows > 0) {
+                    yield finished;
+                }
+            }
+            drop(self);
+        };
+        batches.boxed()
+    }
+}
+
+impl Drop for Lane {
+    fn drop(&mut self) {
+        let splits = std::mem::replace(&mut self.splits, stream::empty().boxed());
+        self.rest.take().map(|rest| rest.send(splits));
+    }
 }
 
 impl Fork {
@@ -99,58 +144,55 @@ impl Fork {
     ) -> Result<(Fork, Plan)> {
         let (schema, keys) = by_time::schema_and_keys(operator, set)?;
         let partitions = like.output_partitioning().partition_count();
-        let (senders, receivers): (Vec<_>, Vec<_>) =
-            (0..partitions).map(|_| mpsc::channel(1)).unzip();
-        // The input may refer to scalar subqueries, which the operators above work out first.
-        let may_start = CancellationToken::new();
-        let (start, receivers) = (may_start.clone().drop_guard(), OneEach::of(receivers));
-        let finished = VectorSourceExec::like(like, move |partition| {
-            start.token().cancel();
-            let mut receiver = receivers.take(partition)?;
-            let batches = futures::stream::poll_fn(move |context| {
-                receiver.poll_recv(context).map(|batch| batch.map(Ok))
-            });
-            Ok(Box::pin(batches))
-        });
-        Ok((Fork { keys, schema, source, finished: senders, may_start }, finished))
+        let lanes = Arc::new(OneEach::<Lane>(Mutex::default()));
+        let own = Arc::clone(&lanes);
+        let finished = VectorSourceExec::like(like, move |it| own.take(it).map(Lane::finished));
+        Ok((Fork { keys, schema, source, partitions, lanes }, finished))
     }
 
-    /// The plan that yields the boundaries. It must be run beside the other, and if it fails, that one's
-    /// rows are not all there.
+    /// The plan that yields the boundaries. It must be made before the other is run, and be run beside it.
     pub(super) fn boundaries(self, joins: Joins, context: Arc<TaskContext>) -> Plan {
-        let Fork { schema, source, finished, may_start, .. } = self;
-        // It is made ready only when its turn comes, and is let go of by the last partition to end.
+        let Fork { schema, source, partitions, lanes, .. } = self;
+        // The input is made ready only when its turn comes, after any scalar subqueries that it refers to.
         let of_task = Arc::clone(&context);
         let ready = async move {
-            may_start.cancelled().await;
             let (input, split) = source(joins)?;
-            Result::<_>::Ok((
-                ready_to_run(input, joins, &of_task).await?,
-                Arc::<Split>::from(split),
-            ))
+            let input = ready_to_run(input, joins, &of_task).await?;
+            Result::<_>::Ok((input, Arc::<Split>::from(split)))
         };
-        let (ready, partitions) =
-            (ready.map(|it| it.map_err(Arc::new)).boxed().shared(), finished.len());
-        let ends = OneEach::of(finished.into_iter().map(|it| (it, ready.clone())));
-        let like: Plan = Arc::new(EmptyExec::new(Arc::clone(&schema)));
-        InputExec::like(&like, partitions, move |partition, _| {
-            let ((finished, ready), context) = (ends.take(partition)?, Arc::clone(&context));
-            let batches = async_stream::try_stream! {
+        let ready = ready.map(|it| it.map_err(Arc::new)).boxed().shared();
+        let lane = |partition| {
+            let (ready, context) = (ready.clone(), Arc::clone(&context));
+            let splits = async_stream::try_stream! {
                 let (input, split) = ready.await.map_err(DataFusionError::Shared)?;
                 // A sort without keys to deal by has one partition.
                 if partition < input.output_partitioning().partition_count() {
                     let rows = vectors_of(&input, partition, Arc::clone(&context))?;
-                    let mut splits = split((rows, partition), &context)?;
-                    while let Some((done, boundaries)) = splits.try_next().await? {
-                        if let Some(done) = done.filter(|it| it.rows > 0) {
-                            finished.send(done).await.ok();
-                        }
-                        if let Some(boundaries) = boundaries {
-                            yield boundaries;
-                        }
+                    for await split in split((rows, partition), &context)? {
+                        yield split?;
                     }
                 }
-                drop((finished, input));
+            };
+            let ((aside, arriving), (rest, left)) = (mpsc::channel(1), oneshot::channel());
+            let lane = Lane { splits: splits.fuse().boxed(), aside, rest: Some(rest) };
+            (Some(lane), Some((arriving, left)))
+        };
+        let (all, ends): (Vec<_>, Vec<_>) = (0..partitions).map(lane).unzip();
+        *lanes.0.lock() = all;
+        let ends = OneEach(Mutex::new(ends));
+        let like: Plan = Arc::new(EmptyExec::new(Arc::clone(&schema)));
+        InputExec::like(&like, partitions, move |partition, _| {
+            let (mut arriving, left) = ends.take(partition)?;
+            let batches = async_stream::try_stream! {
+                while let Some(boundaries) = arriving.recv().await {
+                    yield boundaries?;
+                }
+                let rest = left.await.map_err(|_| internal_datafusion_err!("a window was lost"))?;
+                for await split in rest {
+                    if let (_, Some(boundaries)) = split? {
+                        yield boundaries;
+                    }
+                }
             };
             // Most batches have a row or two, and each would become a frame.
             let batches = coalesced(batches, Arc::clone(&schema), BATCH_ROWS);
@@ -164,10 +206,6 @@ impl Fork {
 struct OneEach<T>(Mutex<Vec<Option<T>>>);
 
 impl<T> OneEach<T> {
-    fn of(all: impl IntoIterator<Item = T>) -> Self {
-        OneEach(Mutex::new(all.into_iter().map(Some).collect()))
-    }
-
     fn take(&self, partition: usize) -> Result<T> {
         let own = self.0.lock().get_mut(partition).and_then(Option::take);
         own.ok_or_else(|| internal_datafusion_err!("a window with seams can be read only once"))

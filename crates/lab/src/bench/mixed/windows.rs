@@ -64,10 +64,10 @@ pub struct Args {
     #[arg(long, default_value = "2026-07-01 08:00:00")]
     since: String,
     /// How many nodes the swarm has
-    #[arg(long, default_value_t = 4)]
+    #[arg(long, default_value_t = 2, value_parser = clap::value_parser!(u64).range(2..))]
     nodes: u64,
-    /// Threads of each node
-    #[arg(long, default_value_t = 4)]
+    /// Threads of each of them. The lone node has as many as they have together
+    #[arg(long, default_value_t = 2)]
     threads: usize,
     /// The lone node's cache, and that of the others together
     #[arg(long, default_value = "2GiB")]
@@ -126,8 +126,9 @@ pub async fn run(args: &Args) -> Result<Figures> {
 impl Args {
     async fn start(&self, nodes: u64) -> Result<Rig> {
         let config = RigConfig { store_from: Some(self.store_from.clone()), ..self.rig.config()? };
-        let cache_size = ByteSize(self.cache_size.as_u64() / nodes.max(1));
-        let node = config.node.clone().sized(self.threads, MEMORY, cache_size);
+        let cache_size = ByteSize(self.cache_size.as_u64() / nodes);
+        let threads = self.threads * (self.nodes / nodes) as usize;
+        let node = config.node.clone().sized(threads, MEMORY, cache_size);
         let node = node.env("APIARY_KEEP_PARTIALS", "never").args(["--no-upkeep"]);
         Rig::start(config.node(node).nodes(nodes as usize).profile(Profile::DIRECT)).await
     }

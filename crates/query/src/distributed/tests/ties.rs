@@ -90,7 +90,8 @@ async fn queries_full_of_ties_agree_with_duckdb() {
         });
         async move { verdict.await.unwrap_or_else(|it| Some(vec![format!("seed {seed}: {it}")])) }
     });
-    let verdicts: Vec<_> = verdicts.buffer_unordered(6).filter_map(async |it| it).collect().await;
+    let verdicts: Vec<_> =
+        verdicts.buffer_unordered(6).filter_map(std::future::ready).collect().await;
     let (all, judged, mut faults) = (seeds.count(), verdicts.len(), verdicts.concat());
     faults.sort_by_key(|it| it.lines().last().map(str::len));
     println!("DuckDB judged {judged} of {all} queries");
