@@ -100,7 +100,7 @@ fn query(rng: &mut ChaCha8Rng) -> String {
         "sensor < 45",
         "sensor BETWEEN 46 AND 100",
         "sensor < 101 AND x % 4 = 0",
-        "sensor < 101 AND ts BETWEEN '1970-01-01 23:58' AND '1970-01-03 00:20'",
+        "sensor < 101 AND ts BETWEEN '1970-01-01 23:58:00' AND '1970-01-03 00:20:00'",
         &format!("sensor = {sensor}"),
         &format!("field = {field} AND sensor < 103"),
     ]);
@@ -133,7 +133,9 @@ fn query(rng: &mut ChaCha8Rng) -> String {
             &sum,
             &format!("sum(x) {}", by_rows(&format!("{back} PRECEDING AND {ahead} FOLLOWING"))),
             &format!("{lag} + {lead}"),
-            &format!("lag(sensor, {back}) OVER ({order}) + {sum}"),
+            // One window with frames of both kinds. The first must not show the order of rows that tie.
+            &format!("lag(0, {back}, 0) OVER ({order}) + {sum}"),
+            &format!("{lag} + count(*) OVER ({order}, id RANGE CURRENT ROW)"),
             &format!("lag(x) IGNORE NULLS OVER ({order}, id)"),
         ];
         // The first few can have another on top.

@@ -12,6 +12,7 @@ use datafusion::common::{Result, internal_err};
 use super::boundaries::Extent;
 use super::buffer::{Answers, Buffer, Run};
 use super::halo::Halos;
+use super::rows::count_before;
 use super::{Boundaries, Seam};
 
 pub(super) struct Ends {
@@ -130,7 +131,7 @@ impl Ends {
 
     /// Those of `instants` that are the stretch's own, or no further from it than `margin` says.
     fn within(&self, instants: &[i64], margin: fn(Seam) -> i64) -> Range<usize> {
-        let before = |instant: i64| instants.partition_point(|&it| it < instant);
+        let before = |instant| count_before(instants, instant);
         self.seams[0].map_or(0, |it| before(it.at.saturating_sub(margin(it))))
             ..self.seams[1].map_or(instants.len(), |it| before(it.at.saturating_add(margin(it))))
     }

@@ -28,7 +28,7 @@ use datafusion::physical_plan::joins::HashJoinExec;
 use super::boundaries::Extent;
 use super::buffer::{Buffer, Run};
 use super::call::Function;
-use super::rows::with_ties_sorted;
+use super::rows::{count_before, with_ties_sorted};
 use super::{Boundaries, Plan, Seam, SeriesWindowExec, Window};
 use crate::optimizer::repeatable::has_volatile_expressions;
 use crate::optimizer::series_order::requirement::path_to_scan;
@@ -187,7 +187,7 @@ impl Halos {
     ) -> Result<()> {
         self.series.resize_with(self.series.len().max(series + 1), Passage::default);
         let [first, last] = self.seams.map(|seam| seam.filter(|it| it.halo_micros > 0));
-        let before = |instant: i64| instants.partition_point(|&it| it < instant);
+        let before = |instant| count_before(instants, instant);
         let start = first.map_or(0, |it| before(it.at.saturating_add(it.halo_micros)));
         let end = last.map_or(instants.len(), |it| before(it.at.saturating_sub(it.halo_micros)));
         self.series[series].held.extend(run.part(0..start));
@@ -225,7 +225,7 @@ impl Halos {
         held.iter().for_each(|run| run.push_to(&mut rows));
         let mut rows = rows.finish()?;
         let instants = self.window.instants_of(&rows)?;
-        let before = |instant: i64| instants.partition_point(|&it| it < instant);
+        let before = |instant| count_before(&instants, instant);
         let earlier = &instants[..before(at.saturating_sub(passed_micros))];
         let later = &instants[before(at.saturating_add(passed_micros))..];
         let is_closed = self.extent.is_held_by(earlier.iter().rev().copied())

@@ -172,6 +172,15 @@ impl Keys {
     }
 }
 
+/// How many of `instants`, which do not fall, are before `instant`. Most runs lie on one side of it, and need no search.
+pub(super) fn count_before(instants: &[i64], instant: i64) -> usize {
+    match instants {
+        [first, ..] if *first >= instant => 0,
+        [.., last] if *last < instant => instants.len(),
+        _ => instants.partition_point(|&it| it < instant),
+    }
+}
+
 /// `batch`, in each of whose `series` the rows of equal `instants` are put in order of `keys`.
 pub(super) fn with_ties_sorted(
     batch: Vectors,

@@ -109,13 +109,18 @@ impl Boundaries {
     }
 
     /// `rows`, which are sorted by series, in steps that end all series before the one that a batch ends with.
+    /// So the window's rows are sorted by series too, which one that is stacked on it relies on.
     fn series_by_series(&self, mut rows: VectorStream) -> Result<BoxStream<'static, Result<Step>>> {
         let mut keys = calculator(&self.window.series, &self.input_schema())?;
         let steps = async_stream::try_stream! {
+            let mut unended = None;
             while let Some(batch) = rows.try_next().await? {
-                let last = keys.apply(&batch)?.runs()?.ranges().last().unwrap_or(0..batch.rows);
-                if last.start > 0 {
-                    yield Step { rows: Some(batch.slice(0..last.start)), is_last: true };
+                let keys = keys.apply(&batch)?;
+                let last = keys.runs()?.ranges().last().unwrap_or(0..batch.rows);
+                let key = keys.slice(last.start..last.start + 1).to_arrays()?;
+                if unended.replace(key.clone()).is_some_and(|it| it != key) || last.start > 0 {
+                    let rows = (last.start > 0).then(|| batch.slice(0..last.start));
+                    yield Step { rows, is_last: true };
                 }
                 yield Step { rows: Some(batch.slice(last)), is_last: false };
             }
