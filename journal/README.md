@@ -49,7 +49,7 @@ Many figures were taken on a busy machine, and say so. See [where the main job s
 - [Fewer cells, fewer entries, and less of the index](fewer-cells-and-a-shorter-index.md)
 - [Rollups of files with gaps](rollups-of-files-with-gaps.md)
 - [Our own scan, and time in microseconds](scan.md)
-- [Windows over the stored order](series-order.md)
+- [Windows over the stored order](series-order.md), and [halos for those in tasks](halos.md)
 - [Reading raw rows as dictionaries and runs](dictionaries-and-runs.md)
 - [Keeping runs through windows, joins and aggregates](operators-on-runs.md)
 - [The slowest scans beside ClickHouse and DuckDB](slowest-scans.md)
