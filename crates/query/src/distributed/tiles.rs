@@ -16,7 +16,7 @@ use apiary_table::{DataFile, Snapshot};
 use super::halos::{KEPT_HALO_MICROS, LONGEST_HALO_FILE_MICROS};
 use super::homes::{self, Unit};
 use super::proof::{self, Checksum};
-use super::sizes::{Sizes, scanning_nodes};
+use super::sizes::{Sizes, most_holders};
 
 const DAY_MICROS: i64 = 86_400_000_000;
 /// A day that is doubled this often is longer than any table.
@@ -39,7 +39,7 @@ pub(super) const LEAST_SHARE_ROWS: u64 = 48 * 1024;
 pub(super) struct Placed {
     day: i64,
     pub shares: usize,
-    /// The [`scanning_nodes`] of their table.
+    /// The [`most_holders`] of their table.
     nodes: usize,
 }
 
@@ -72,7 +72,7 @@ impl Days {
                 (day.most_rows.max(file.rows), day.all_rows + file.rows);
             day.start = day.start.min(start);
         }
-        Days { days, share_rows, nodes: scanning_nodes(snapshot.rows()) }
+        Days { days, share_rows, nodes: most_holders(snapshot.rows()) }
     }
 
     /// How each file of `scan` is placed, if it is read from its copy.
