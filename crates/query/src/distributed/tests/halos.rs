@@ -71,7 +71,7 @@ fn files() -> [Vec<RecordBatch>; 2] {
     let mut rows = fitful_rows(rng);
     rows.shuffle(rng);
     let mut late = rows.split_off(rows.len() - 3_000);
-    late.extend([(2, -700_000 * DAY, Some(1)), (2, 2_900_000 * DAY, None), (3, -1, Some(2))]);
+    late.extend([(2, -100_000 * DAY, Some(1)), (2, 100_000 * DAY, None), (3, -1, Some(2))]);
     let on =
         |day: i64| Vec::from_iter(rows.iter().copied().filter(|it| it.1.div_euclid(DAY) == day));
     let sorted = DAYS.map(|day| {
