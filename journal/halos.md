@@ -33,13 +33,40 @@ The rule is in [the manual](../docs/internals/series-order.md#halos-and-boundari
   so a filter on one could let a row through on only one side. There is no halo above that.
 - **The halo's rows are held until the series is judged.** That keeps the judging out of the window, which is the one-node code unchanged.
 
-@@FIGURES
+## Figures
+
+CPU seconds of all the nodes' processes, for the questions of `apiary-lab windows` over 227 million readings at the real density, with one midnight and a short live tail. Caches were warm. The swarm was four nodes of four threads,
+and the lone node had four threads, all on the same four cores of a machine at a load of 90 to 120. Each figure is one run, and a repeat moved by up to a third. Wherever two ran the same question, their answers were the same.
+
+| | one node, 49dae4aa | in tasks, 49dae4aa | in tasks, with halos and runs kept |
+| --- | --- | --- | --- |
+| `lag` | 6.3 | 16.9 | 9.3 |
+| `lead` | 4.3 | 14.9 | 6.1 |
+| islands | not run | 29.9 | 20.6 |
+| 300 rows | 10.8 | 12.6, by whole series | 17.6 |
+| an hour's frame over a `lag` | 31.8 | not run | 57 |
+
+Taking turns, that build's tasks cost 1.45 times its lone node's time for the `lag`, and uploaded 0.4 MB. For 300 rows they cost 1.77 times, and uploaded 2.5 MB. **The aim of 1.25 was not shown.**
+In a profile of the `lag`, 1.5 s of the tasks' 9.1 were the nodes' coordination, against 0.3 on the lone node. The two long frames also mend the open seam before the tail, which weighs far more in one day than in six months.
+They cost more processor time than whole series do, and gain by not downloading those, which this measure leaves out.
+
+These changes came after that build, from its profiles. **Their gains were not measured.**
+
+| change | the share of the profile that it aims at |
+| --- | --- |
+| The reader of the finished rows runs the window, and only boundaries go through a channel. | misses of the processor's cache, spread over all that is above the window |
+| New rows wait until they are twice the kept ones. Before, an hour's frame was folded again for every few. | 34% of an hour's frame on one node |
+| A filter above a scan in series order is folded into it. The range of time was tested again for every row. | 4 to 5% of a `lag` |
+| A reading's keys are looked up once, for the window and for what is above it. | about 7% of a `lag`, by estimate |
+
+At full size, all three of a frame of 300 rows, an hour's frame over a `lag`, and islands are planned as one pass of 700 tasks on the cards (`distributed/tests/full_size.rs`).
+With files of 20 minutes a card keeps 80 for each day's 72, which is 11% more. A `lag` reads two of the eight. No task was timed on a slow card.
 
 ## What went wrong
 
 - A task that is short of memory sorts its rows, and the window then ends each series when the next begins. It missed the case in which a batch begins with a new series. The rows were right, but two series
   were interleaved, and a window stacked on top ended one of them early: a wrong answer, which the generated stacks found at their 25th query.
-- The first comparisons put four nodes of four threads on four cores, beside one node of four. The same loops then took 1.2 to 1.6 times as long, which looked like the tasks' doing. Both sides now have as many threads in all.
+- The first comparisons put four nodes of four threads on four cores, beside one node of four. The same loops then took 1.2 to 1.6 times as long. How much of that was the channel, and how much the crowd, was not separated. The benchmark now gives both sides as many threads in all.
 
 ## What was kept
 
