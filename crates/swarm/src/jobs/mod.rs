@@ -10,14 +10,15 @@
 //!
 //! - In a large swarm a job concerns only a [`participant_set`] of nodes, as large as it has work for.
 //! - [`placement`] names three nodes for each task. The first runs it as soon as its inputs exist.
+//! - Whoever waits for some tasks [`race`]s those that are [`late`] beside the rest, in [`parts`], at the nodes that have
+//!   their data.
 //! - The others stand by ([`work`]). They take the task if it stays unclaimed, race it if it is slow,
 //!   and look out for the death of its [`holders`]. As a job ages, further nodes adopt its tasks.
 //!   Their waits come from one [`budget`].
-//!   One that takes a task over asks the nodes that have its data for [`parts`] of it.
 //! - Nobody announces that a stage is over. A node reads the chains of the tasks whose output it
 //!   needs ([`view`]), so its requests depend on its share of the work, not on the size of the swarm.
 //!   Where many need the same stage whole, one reads it for all ([`manifest`]).
-//! - [`task_permits`] shares a node out among jobs, and one that holds a job up is rested ([`worker_set`]).
+//! - [`task_permits`] shares a node out among jobs, and one that holds a job up is given less ([`worker_set`]).
 //!
 //! A job belongs to the [build](crate::Build) that made it. Nodes of other builds honour its pins, fence
 //! its holders, report on it and delete it, but never open its plan.
@@ -37,7 +38,9 @@ pub(crate) mod garbage;
 mod holders;
 mod job;
 mod keys;
+mod laggards;
 mod last_step;
+mod late;
 mod local;
 mod long_statement;
 mod manifest;
@@ -46,6 +49,7 @@ mod parts;
 mod placement;
 mod polling;
 mod progress;
+mod race;
 mod reports;
 mod survey;
 mod task;
@@ -59,6 +63,7 @@ mod worker_set;
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use apiary_bucket::{Claim, Task, checksum};
@@ -68,14 +73,14 @@ use serde::de::{DeserializeOwned, IgnoredAny};
 use serde::{Deserialize, Serialize};
 use tokio_util::sync::DropGuard;
 
-use self::board::Edit;
+use self::board::{Edit, Posting};
 use self::job::{Job, Outcome};
 use self::keys::{JobKey, job_name};
 use self::participant_set::ParticipantSet;
 use self::view::View;
 use self::worker::Worker;
 use crate::membership::fence::Fencer;
-use crate::{Member, Node};
+use crate::{Member, Node, NodeId};
 
 pub use self::budget::PROMISE;
 pub use self::garbage::pins;
@@ -302,8 +307,12 @@ impl Jobs {
 
     /// What [`Jobs::worker_set`] would be if nothing had changed since it was last read.
     pub fn last_known_worker_set(&self) -> Vec<Node> {
-        let member = &self.worker.member;
-        self.worker.worker_set.among(&member.roster(), member.build())
+        self.worker.worker_set.among(&self.worker.member, &BTreeSet::new())
+    }
+
+    /// Those of that set that have been slow of late, and should leave most of their data to its other holders.
+    pub fn eased(&self) -> BTreeSet<NodeId> {
+        self.worker.worker_set.under(laggards::Remedy::Ease, &self.worker.member)
     }
 
     /// Says that [`Jobs::worker_set`] may be called in a moment.
@@ -332,7 +341,8 @@ impl Jobs {
         let (id, statement) = (id.to_owned(), spec.statement.clone());
         let born = worker.member.floors().recent().await?.next;
         let (roster, build) = (member.roster(), member.build());
-        let mut worker_set = worker.worker_set.among(&roster, build);
+        let named = spec.stages.iter().flat_map(|stage| stage.affinities.iter().flatten().copied());
+        let mut worker_set = worker.worker_set.among(&member, &named.collect());
         let on_call = ParticipantSet::on_call(&roster, build);
         let participant_set = ParticipantSet::for_job(&spec.stages, &worker_set).min(on_call);
         // Its client keeps this node awake, on call or not.
@@ -368,9 +378,9 @@ impl Jobs {
         view.map(|view| self.handle(view, statement).map(Handle::joined)).transpose()
     }
 
-    /// Whether the bucket has a job of this build with this id. That takes one request.
+    /// Whether the bucket has a job of this build with this id. That takes one read, which does not give way.
     pub async fn is_posted(&self, id: &str) -> Result<bool, Error> {
-        Ok(self.worker.bucket().has(&self.worker.key_of(id).job()).await?)
+        Ok(self.worker.member.bucket().urgent().has(&self.worker.key_of(id).job()).await?)
     }
 
     /// The plan of the job that another build in the roster has made of this id and statement, if any.
@@ -532,6 +542,27 @@ impl Drop for Handle {
     }
 }
 
+/// A client's wait for a job. If the last at this node ends before the job does, the job is forsaken.
+struct Waiting<'a>(&'a Handle);
+
+impl Waiting<'_> {
+    fn begin(job: &Handle) -> Waiting<'_> {
+        job.view.clients.fetch_add(1, Relaxed);
+        Waiting(job)
+    }
+}
+
+impl Drop for Waiting<'_> {
+    fn drop(&mut self) {
+        let Handle { jobs, view, .. } = self.0;
+        let was_last = view.clients.fetch_sub(1, Relaxed) == 1;
+        if was_last && view.job.is_joinable && view.verdict().is_none() {
+            let (worker, edit) = (jobs.worker.clone(), Edit::Forsake(view.job.key()));
+            jobs.worker.detach(async move { worker.board.edit(edit).await });
+        }
+    }
+}
+
 impl fmt::Debug for Handle {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         formatter.debug_tuple("Handle").field(&self.view.job.id()).finish()
@@ -627,6 +658,7 @@ impl Handle {
     /// until [`Handle::confirm`] has succeeded.
     pub async fn unconfirmed_results(&self) -> Result<Results, Error> {
         let results = async {
+            let _waiting = Waiting::begin(self);
             tokio::select! {
                 biased;
                 error = self.keep_posted() => Err(error),
@@ -637,7 +669,7 @@ impl Handle {
         let (results, copied) = futures::join!(results, self.keep_copy());
         let results = copied.and(results)?;
         let (worker, view) = (self.jobs.worker.clone(), self.view.clone());
-        self.jobs.worker.detach(async move { worker.worker_set.judge(&view).await });
+        self.jobs.worker.detach(async move { worker.worker_set.judge(&view, &worker.board).await });
         Ok(results)
     }
 
@@ -751,11 +783,13 @@ impl Handle {
         let (job, env) = (&self.view.job, self.jobs.worker.env());
         loop {
             let step = async {
-                let taken_down = board.until(|postings| !postings.contains_key(&job.key()));
+                let neglected = board
+                    .until(|postings| postings.get(&job.key()).is_none_or(Posting::is_forsaken));
                 // Not counted from the start of this wait: a client may come back for many short ones.
                 let since_renewal = board.since_renewal(job.key()).unwrap_or_default();
                 let due_in = RENEW_EVERY.saturating_sub(since_renewal);
-                let is_posted = env.timeout(due_in, taken_down).await.is_none();
+                env.timeout(due_in, neglected).await;
+                let is_posted = board.postings().contains_key(&job.key());
                 futures::try_join!(self.check_not_swept(), self.check_not_replaced())?;
                 if is_posted {
                     return board.edit(Edit::Renew(job.key())).await;

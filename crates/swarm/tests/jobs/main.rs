@@ -4,6 +4,7 @@
 
 mod builds;
 mod costs;
+mod disks;
 mod faults;
 mod garbage;
 mod on_call;
@@ -16,3 +17,4 @@ mod scheduling;
 mod shuffles;
 mod stragglers;
 mod swarm;
+mod uneven;

@@ -7,7 +7,6 @@
 //! the same rows of the same versions.
 
 mod answered;
-mod job_watch;
 mod kept;
 mod last_step;
 mod long_query;
@@ -37,7 +36,6 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::Semaphore;
 
 pub(crate) use self::answered::ShortAnswer;
-pub(crate) use self::job_watch::JobWatch;
 pub(crate) use self::long_query::LongQuery;
 pub use self::quarantine::{Quarantine, run_quarantined};
 use self::staging::Candidate;
@@ -326,6 +324,7 @@ impl Swarm {
     ) -> Result<Option<StagedPlan>> {
         let homes_of = |worker_set: Vec<Node>| {
             Homes::new(&worker_set, &self.member.roster(), catalog.rows_of_largest())
+                .easing(&self.jobs.eased())
         };
         let is_alone = self.is_alone();
         if !permit.call(IsWorthSpreading { candidate: candidate.clone(), is_alone }).await? {
