@@ -36,6 +36,7 @@ enum Command {
     Ingest(mixed::ingest::Args),
     Pool(bench::PoolArgs),
     Operators(mixed::operators::Args),
+    Windows(mixed::windows::Args),
     Series(series::Args),
     Fleet(fleet::Args),
     /// Runs the whole farm on separate machines
@@ -85,6 +86,7 @@ async fn main() -> Result<()> {
         Command::Ingest(args) => mixed::ingest::run(&args).await.map(|it| println!("{it}")),
         Command::Pool(args) => bench::pool(&args).map(|summary| print!("{summary}")),
         Command::Operators(args) => mixed::operators::run(&args).await.map(|it| println!("{it}")),
+        Command::Windows(args) => mixed::windows::run(&args).await.map(|it| println!("{it}")),
         Command::Series(args) => series::run(&args).await.map(|it| println!("{it}")),
         Command::Answers(args) => trial::run(&args).await,
         Command::Fuzz(args) => {

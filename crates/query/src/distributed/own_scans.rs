@@ -4,15 +4,16 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use apiary_exec::scan::{Piece, ScanExec, Share, Stretches};
-use apiary_planner::optimizer::series_order::Reach;
+use apiary_planner::optimizer::fusion::in_turn;
+use apiary_planner::optimizer::series_order::{MOST_HALO_MICROS, Reach};
 use apiary_swarm::jobs::Part;
 use datafusion::common::{Result, internal_datafusion_err};
 use datafusion::execution::TaskContext;
 use datafusion::physical_plan::ExecutionPlan;
 
 use super::deal::Dealt;
+use super::halos::Tile;
 use super::homes::Unit;
-use super::in_turn::in_turn;
 use super::mark::Sharing;
 use super::proof::{self, Checksum, Coverage, ScanAuditor};
 use super::sizes::TaskBudget;
@@ -27,7 +28,11 @@ pub(super) struct OwnScans<'a> {
     part: Option<Part>,
     /// That of the scans that are shared by time, and which of its tiles are this task's.
     tiling: Option<(Tiling, Vec<bool>)>,
-    /// If those scans are to be kept to one group of tiles just now.
+    /// If those scans are to be kept to one tile just now.
+    pub tile: Option<Tile>,
+    /// How much earlier and later time the windows above them need just now.
+    pub margins: [i64; 2],
+    /// If they are to be kept to one group of tiles just now.
     pub group: Option<Group>,
     /// Each of those scans with only the files that this task may need, and the checksum of all its files.
     narrowed: BTreeMap<usize, (ScanExec, Checksum)>,
@@ -38,8 +43,9 @@ pub(super) struct OwnScans<'a> {
 impl<'a> OwnScans<'a> {
     /// For whoever reads all of every scan.
     pub(super) fn whole(plan: &'a StagedPlan) -> Self {
-        let (place, part, tiling, group, narrowed, witnesses, ruled_out) = Default::default();
-        OwnScans { plan, place, part, tiling, group, narrowed, witnesses, ruled_out }
+        let (place, part, tiling, tile, margins, group, narrowed, witnesses, ruled_out) =
+            Default::default();
+        OwnScans { plan, place, part, tiling, tile, margins, group, narrowed, witnesses, ruled_out }
     }
 
     pub(super) fn new(
@@ -61,6 +67,7 @@ impl<'a> OwnScans<'a> {
     /// Whether it is to count what the task reads once, however many parts and groups of tiles it has.
     pub(super) fn is_first(&self) -> bool {
         self.part.is_none_or(|it| it.number == 0)
+            && self.tile.is_none_or(|it| it.is_first)
             && self.group.as_ref().is_none_or(|it| it.is_first)
     }
 
@@ -68,15 +75,22 @@ impl<'a> OwnScans<'a> {
         self.tiling.as_ref().ok_or_else(|| internal_datafusion_err!("a stage has lost its tiles"))
     }
 
-    /// Where each stretch of time begins, be it this task's or another's.
-    pub(super) fn starts(&self) -> Result<Vec<i64>> {
-        Ok(self.tiling()?.0.starts())
+    /// At least one, for windows whose halos are so wide in all.
+    pub(super) fn tiles(&self, halo_micros: i64) -> Result<Vec<Tile>> {
+        self.tiling().map(|(tiling, own)| Tile::all(tiling, own, halo_micros))
     }
 
     /// This task's tiles, in groups that have not much over `most_rows` if the files allow.
     pub(super) fn groups(&self, most_rows: u64) -> Result<Vec<Group>> {
         let (tiling, own) = self.tiling()?;
-        Ok(self.group.clone().map_or_else(|| tiling.groups(own, most_rows), |group| vec![group]))
+        Ok(match (&self.group, self.tile) {
+            (Some(group), _) => vec![group.clone()],
+            (None, None) => tiling.groups(own, most_rows),
+            (None, Some(tile)) => {
+                let is_it = (0..own.len()).map(|unit| tile.unit == Some(unit));
+                tiling.groups(&Vec::from_iter(is_it), most_rows)
+            }
+        })
     }
 
     /// The part of `scan` that falls to `task_budget`, as the `sharing` has it. It counts `share` times.
@@ -104,10 +118,10 @@ impl<'a> OwnScans<'a> {
                 self.audited((number, &own), None, share * proof::share(index..index + 1, of))
             }
             Sharing::ByTime { column, reach } => {
-                let mut scans = Vec::new();
+                let (mut scans, margins) = (Vec::new(), at_least(reach, self.margins));
                 for group in self.groups(u64::MAX)? {
                     let (narrowed, all_files) = self.narrowed((number, scan), reach)?;
-                    let mut own = narrowed.within(&with_margins(&group.times, reach));
+                    let mut own = narrowed.within(&widened(&group.times, margins));
                     if let Some(column) = column.filter(|_| group.series != Share::ALL) {
                         own = own.for_share(name(column), group.series);
                     }
@@ -132,7 +146,8 @@ impl<'a> OwnScans<'a> {
             let (tiling, own) = self.tiling()?;
             let groups = tiling.groups(own, u64::MAX);
             let times = groups.iter().flat_map(|group| group.times.ranges()).cloned().collect();
-            let narrowed = scan.within(&with_margins(&times, reach));
+            let halos = [self.tile.map_or(0, |_| MOST_HALO_MICROS); 2];
+            let narrowed = scan.within(&widened(&times, at_least(reach, halos)));
             self.narrowed.insert(number, (narrowed, proof::of_files(self.plan.id, scan.files())));
         }
         Ok(&self.narrowed[&number])
@@ -162,10 +177,11 @@ impl<'a> OwnScans<'a> {
     }
 }
 
-fn with_margins(times: &Stretches, reach: Reach) -> Stretches {
-    let Reach { before_micros, after_micros, .. } = reach;
+fn at_least(reach: Reach, [before, after]: [i64; 2]) -> [i64; 2] {
+    [reach.before_micros.max(before), reach.after_micros.max(after)]
+}
+
+pub(super) fn widened(times: &Stretches, [before, after]: [i64; 2]) -> Stretches {
     let ranges = times.ranges().iter();
-    ranges
-        .map(|it| it.start.saturating_sub(before_micros)..it.end.saturating_add(after_micros))
-        .collect()
+    ranges.map(|it| it.start.saturating_sub(before)..it.end.saturating_add(after)).collect()
 }
