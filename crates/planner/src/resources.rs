@@ -12,7 +12,7 @@ use apiary_upkeep::partials::{Limits, Partials};
 use chrono::SubsecRound;
 use datafusion::execution::{SessionState, SessionStateBuilder};
 
-use crate::summary::packs::Packs;
+use crate::summary::packs::{KnownPlaces, Packs};
 
 /// How busy an engine is.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
@@ -39,6 +39,7 @@ pub struct Resources {
     pub runner: Arc<Runner>,
     pub partials: Arc<Partials>,
     pub packs: Arc<Packs>,
+    places: Arc<KnownPlaces>,
 }
 
 impl Resources {
@@ -54,7 +55,7 @@ impl Resources {
         runner.memory.reclaim_from(Arc::clone(&reader) as _);
         let partials = Arc::new(Partials::new(bucket.clone(), Limits::default()));
         let packs = Arc::new(Packs::new(bucket.clone(), Pace::default()));
-        Resources { bucket, reader, runner, partials, packs }
+        Resources { bucket, reader, runner, partials, packs, places: Arc::default() }
     }
 
     pub fn load(&self) -> Load {
@@ -84,6 +85,7 @@ impl Resources {
         let config = session::config(self.runner.compute.threads());
         let config = config.with_extension(Arc::clone(&self.reader));
         let config = config.with_extension(Arc::clone(&self.partials));
+        let config = config.with_extension(Arc::clone(&self.places));
         let mut state = add_rules(session::builder(config, permit.runtime())).build();
         // This node's own clock may say 1970. Whole microseconds compare with stored times as they are.
         let now = self.bucket.store_time().trunc_subsecs(6);

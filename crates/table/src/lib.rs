@@ -74,7 +74,7 @@ pub use packed_column::PackedColumn;
 pub use recovery::{backup, check, repair};
 pub use resident::{ProgramPages, Resident};
 pub use rewrite::{Ageing, Compaction, Condition, Input, SortedFile};
-pub use snapshot::{Fold, Snapshot, SnapshotChanges, StoredFold};
+pub use snapshot::{Fold, Outline, Section, Snapshot, SnapshotChanges, StoredFold};
 pub use tables::Tables;
 pub use transaction::{Reply, Savepoint, Transaction};
 pub use upgrade::delete_obsolete_objects;

@@ -2,6 +2,7 @@
 
 mod fold;
 mod reference;
+mod sections;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -11,6 +12,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 pub use self::fold::{Fold, StoredFold};
+pub use self::sections::{Outline, Section};
 use crate::delta::actions::Add;
 use crate::ledger::old_manifests::RECENT_FILES;
 use crate::ledger::{Change, FileList, Files, Manifest, ManifestId, State};
@@ -79,7 +81,7 @@ impl Snapshot {
         choose: impl FnOnce(Vec<&'a Manifest>) -> Vec<&'a Manifest>,
     ) -> impl Iterator<Item = &'a Arc<DataFile>> {
         let chosen = choose(self.manifests());
-        self.block_on_fetching(self.unfetched_among(&chosen));
+        self.block_until_fetched(&chosen);
         self.state.files.values_among(chosen)
     }
 
@@ -142,6 +144,11 @@ impl Snapshot {
     fn unfetched_among(&self, chosen: &[&Manifest]) -> Vec<Arc<Manifest>> {
         let ids = BTreeSet::from_iter(chosen.iter().filter(|it| !it.is_fetched()).map(|it| it.id));
         self.state.files.manifests().iter().filter(|it| ids.contains(&it.id)).cloned().collect()
+    }
+
+    /// Fetches those of its `manifests` that this process lacks. It unwinds with an [`Error`] if one cannot be.
+    pub fn block_until_fetched(&self, manifests: &[&Manifest]) {
+        self.block_on_fetching(self.unfetched_among(manifests));
     }
 
     fn block_on_fetching(&self, lacking: Vec<Arc<Manifest>>) {
@@ -289,7 +296,7 @@ struct Sent {
 
 impl From<Snapshot> for Sent {
     fn from(snapshot: Snapshot) -> Sent {
-        snapshot.block_on_fetching(snapshot.unfetched_among(&snapshot.manifests()));
+        snapshot.block_until_fetched(&snapshot.manifests());
         Sent {
             table: snapshot.name().clone(),
             version: snapshot.version,

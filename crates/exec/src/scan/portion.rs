@@ -49,6 +49,12 @@ impl Stretches {
         self.0.iter().map(|range| range.end.abs_diff(range.start)).sum()
     }
 
+    /// Whether any of these is within `bounds`.
+    pub fn touches(&self, bounds: &Range<i64>) -> bool {
+        let first = self.0.partition_point(|range| range.end <= bounds.start);
+        !bounds.is_empty() && self.0.get(first).is_some_and(|range| range.start < bounds.end)
+    }
+
     pub fn within(&self, bounds: &Range<i64>) -> Stretches {
         let first = self.0.partition_point(|range| range.end <= bounds.start);
         let touching = self.0[first..].iter().take_while(|range| range.start < bounds.end);

@@ -1,5 +1,6 @@
 //! The tables that one statement sees: each at one version, fixed before planning begins.
 
+mod candidates;
 pub mod history;
 mod listed;
 mod old_files;
@@ -33,6 +34,8 @@ use futures::StreamExt;
 use futures::future::join_all;
 use parking_lot::Mutex;
 
+pub use self::candidates::Candidates;
+use self::candidates::Inventory;
 pub use self::listed::Listed;
 pub use self::old_files::fetch_manifests_for;
 pub(crate) use self::old_files::scans_of;
@@ -280,10 +283,10 @@ pub struct PinnedTable {
     /// The table's, with strings as views: those are read from Parquet without being copied.
     schema: SchemaRef,
     create_statement: String,
+    inventory: Arc<Inventory>,
     /// The files that are read, if not all of the snapshot's.
-    subset: Option<Vec<Arc<DataFile>>>,
+    subset: Option<Arc<Inventory>>,
     portions: Option<Arc<Portions>>,
-    verdicts: Arc<pruning::Verdicts>,
     missed: Missed,
 }
 
@@ -294,9 +297,9 @@ impl PinnedTable {
             create_statement: create_statement(&snapshot),
             schema,
             snapshot,
+            inventory: Arc::default(),
             subset: None,
             portions: None,
-            verdicts: Arc::default(),
             missed: Arc::default(),
         }
     }
@@ -328,43 +331,22 @@ impl PinnedTable {
         let file = |file: &ScanFile| {
             self.snapshot.file(&file.key).expect("it is of this snapshot").clone()
         };
-        let subset = Some(files.iter().map(file).collect());
-        PinnedTable { subset, portions: Some(Arc::new(portions)), ..self.clone() }
+        let subset = Inventory::of(self.snapshot.section_of(files.iter().map(file).collect()));
+        let (subset, portions) = (Some(Arc::new(subset)), Some(Arc::new(portions)));
+        PinnedTable { subset, portions, ..self.clone() }
     }
 
-    /// The files that may hold a row for which `filter` is true, by the ledger's statistics.
-    pub fn files_for(&self, filter: Option<&Arc<dyn PhysicalExpr>>) -> Vec<&DataFile> {
-        let pruner = filter.and_then(|filter| self.pruner(filter));
-        let mut files = match &self.subset {
-            Some(subset) => {
-                pruning::keep(self, pruner.as_ref(), subset.iter().map(|file| &**file).collect())
-            }
-            None => {
-                let files =
-                    self.snapshot.files_among(|all| pruning::keep(self, pruner.as_ref(), all));
-                self.verdicts.keep(self, pruner.as_ref(), files.map(|file| &**file).collect())
-            }
-        };
-        let (table, times) = (self.snapshot.definition(), self.times_allowed_by(filter));
-        files.retain(|file| {
-            let span = times.as_ref().and_then(|_| scan::skipping::span(table, file));
-            times.as_ref().zip(span).is_none_or(|(times, span)| !times.within(&span).is_empty())
-        });
-        files
-    }
-
-    /// Those of them that `session` reads.
+    /// Those of the [files for](PinnedTable::files_for) `filter` that `session` reads.
     pub(crate) fn files_in(
         &self,
         session: &dyn Session,
         filter: Option<&Arc<dyn PhysicalExpr>>,
-    ) -> Vec<&DataFile> {
-        let (mut files, least_rows) = (self.files_for(filter), LargeFilesOnly::LEAST_ROWS);
-        if session.config().get_extension::<LargeFilesOnly>().is_some() && self.rows() >= least_rows
-        {
-            files.retain(|file| file.rows >= least_rows);
+    ) -> Candidates<'_> {
+        let (files, least_rows) = (self.files_for(filter), LargeFilesOnly::LEAST_ROWS);
+        match session.config().get_extension::<LargeFilesOnly>() {
+            Some(_) if self.rows() >= least_rows => files.keeping(|file| file.rows >= least_rows),
+            _ => files,
         }
-        files
     }
 
     fn pruner(&self, filter: &Arc<dyn PhysicalExpr>) -> Option<PruningPredicate> {
@@ -401,12 +383,12 @@ impl PinnedTable {
     }
 
     /// Those of `columns` that are floats, and have no NaN in any of `files`.
-    fn without_nan(&self, columns: &[usize], files: &[&DataFile]) -> Vec<usize> {
+    fn without_nan(&self, columns: &[usize], files: &Candidates) -> Vec<usize> {
         let stored = &self.snapshot.definition().schema;
         let has_no_nan = |&column: &usize| {
             stored.field(column).data_type().is_floating()
-                && files.iter().all(|file| {
-                    let ColumnStats { min, max, null_count } = file.column_stats(stored, column);
+                && files.column_stats(column).zip(files.outlines()).all(|(stats, file)| {
+                    let ColumnStats { min, max, null_count } = stats;
                     min.is_some() && max.is_some() || *null_count == Some(file.rows)
                 })
         };
@@ -446,7 +428,8 @@ impl TableProvider for PinnedTable {
             return internal_err!("the view {} was not written out", self.snapshot.name());
         }
         let filter = scan::predicate(session, self.schema(), filters)?;
-        let files = self.files_in(session, filter.as_ref());
+        let candidates = self.files_in(session, filter.as_ref());
+        let files = candidates.in_order();
         let (table, portions) =
             (self.snapshot.definition(), self.portions_for(filter.as_ref(), &files));
         let skipped = scan::skipping::rows_skipped(
@@ -458,7 +441,7 @@ impl TableProvider for PinnedTable {
         );
         let all_columns = || (0..self.schema.fields().len()).collect();
         let projection: Vec<_> = projection.cloned().unwrap_or_else(all_columns);
-        let no_nan = self.without_nan(&projection, &files);
+        let no_nan = self.without_nan(&projection, &candidates);
         let mut files: Vec<_> = files.into_iter().map(ScanFile::from).collect();
         if let Some(limit) = limit.filter(|_| filters.is_empty() && portions.is_none()) {
             let mut rows_before = 0;

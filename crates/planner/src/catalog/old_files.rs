@@ -3,7 +3,6 @@
 use std::sync::Arc;
 
 use apiary_exec::error::Result;
-use apiary_table::DataFile;
 use datafusion::common::DFSchema;
 use datafusion::common::tree_node::TreeNodeRecursion;
 use datafusion::execution::context::ExecutionProps;
@@ -13,7 +12,7 @@ use datafusion::physical_expr::{PhysicalExpr, conjunction_opt, create_physical_e
 use futures::FutureExt;
 use futures::future::try_join_all;
 
-use super::{PinnedTable, pruning};
+use super::{Candidates, PinnedTable, pruning};
 
 /// Fetches the manifests that the scans of the optimised `plan` cannot pass over, so that no thread is blocked
 /// while they arrive.
@@ -47,10 +46,10 @@ pub(crate) fn scans_of(plan: &LogicalPlan) -> Result<Vec<TableScan>> {
 impl PinnedTable {
     /// Files that have all the rows which `scan` gives, to judge those rows by. They are all of the table's, unless
     /// it has old files.
-    pub(crate) fn files_around(&self, scan: &TableScan) -> Vec<&DataFile> {
+    pub(crate) fn files_around(&self, scan: &TableScan) -> Candidates<'_> {
         match self.snapshot.has_old_files() {
             true => self.files_for(self.filter_of(scan).as_ref()),
-            false => self.snapshot.files().map(|file| &**file).collect(),
+            false => self.all_files(),
         }
     }
 

@@ -3,7 +3,7 @@
 use std::collections::HashSet;
 use std::sync::Arc;
 
-use apiary_table::{Bound, ColumnStats, DataFile, Manifest};
+use apiary_table::{Bound, ColumnStats, Manifest};
 use arrow::array::{
     ArrayRef, BooleanArray, Float64Array, Int64Array, StringViewArray, UInt64Array,
 };
@@ -11,26 +11,14 @@ use arrow::compute::cast;
 use arrow::datatypes::{DataType, Schema};
 use datafusion::common::pruning::PruningStatistics;
 use datafusion::common::{Column, ScalarValue};
-use datafusion::physical_expr::PhysicalExpr;
 use datafusion::physical_optimizer::pruning::PruningPredicate;
-use parking_lot::Mutex;
 
-use super::PinnedTable;
+use super::{Candidates, PinnedTable};
 
 /// Some of a table's rows, of which the ledger has statistics.
 pub(super) trait Container {
     fn rows(&self) -> u64;
     fn column_stats(&self, schema: &Schema, index: usize) -> &ColumnStats;
-}
-
-impl Container for DataFile {
-    fn rows(&self) -> u64 {
-        self.rows
-    }
-
-    fn column_stats(&self, schema: &Schema, index: usize) -> &ColumnStats {
-        DataFile::column_stats(self, schema, index)
-    }
 }
 
 impl Container for Manifest {
@@ -43,80 +31,72 @@ impl Container for Manifest {
     }
 }
 
+/// Several containers, in some order.
+pub(super) trait Containers {
+    fn count(&self) -> usize;
+    fn rows(&self) -> impl Iterator<Item = u64>;
+    fn column_stats(&self, schema: &Schema, index: usize) -> impl Iterator<Item = &ColumnStats>;
+}
+
+impl<T: Container> Containers for Vec<&T> {
+    fn count(&self) -> usize {
+        self.len()
+    }
+
+    fn rows(&self) -> impl Iterator<Item = u64> {
+        self.iter().map(|it| it.rows())
+    }
+
+    fn column_stats(&self, schema: &Schema, index: usize) -> impl Iterator<Item = &ColumnStats> {
+        self.iter().map(move |it| it.column_stats(schema, index))
+    }
+}
+
+impl Containers for Candidates<'_> {
+    fn count(&self) -> usize {
+        Candidates::count(self)
+    }
+
+    fn rows(&self) -> impl Iterator<Item = u64> {
+        self.outlines().map(|it| it.rows)
+    }
+
+    fn column_stats(&self, _: &Schema, index: usize) -> impl Iterator<Item = &ColumnStats> {
+        Candidates::column_stats(self, index)
+    }
+}
+
 /// Those of `all` that may hold a row which `pruner` lets through.
 pub(super) fn keep<'a, T: Container>(
     table: &PinnedTable,
     pruner: Option<&PruningPredicate>,
-    all: Vec<&'a T>,
+    mut all: Vec<&'a T>,
 ) -> Vec<&'a T> {
-    let verdicts = pruner.and_then(|pruner| judge(table, pruner, &all));
-    passing(all, verdicts)
+    let mut verdicts = pruner.and_then(|pruner| judge(table, pruner, &all)).into_iter().flatten();
+    all.retain(|_| verdicts.next().unwrap_or(true));
+    all
 }
 
-pub(super) fn judge<T: Container>(
+/// Whether each of `containers` may hold a row which `pruner` lets through, unless all may.
+pub(super) fn judge(
     table: &PinnedTable,
     pruner: &PruningPredicate,
-    containers: &[&T],
+    containers: &impl Containers,
 ) -> Option<Vec<bool>> {
-    containers.first()?;
-    pruner.prune(&LedgerStatistics { table, containers }).ok()
-}
-
-fn passing<T>(all: Vec<T>, verdicts: Option<Vec<bool>>) -> Vec<T> {
-    match verdicts {
-        Some(verdicts) => all.into_iter().zip(verdicts).filter(|it| it.1).map(|it| it.0).collect(),
-        None => all,
-    }
-}
-
-/// What some filters have made of the files of one snapshot. The rewrites of a query ask about the same filter
-/// many times, and a table may have tens of thousands of files.
-#[derive(Debug, Default)]
-pub(super) struct Verdicts(Mutex<Vec<(Judged, Vec<bool>)>>);
-
-/// A filter, and the addresses of the files that it was tried on. Those can differ for one filter, since an old
-/// manifest has more statistics once it has been fetched.
-type Judged = (Arc<dyn PhysicalExpr>, Vec<usize>);
-
-impl Verdicts {
-    const MOST_FILTERS: usize = 16;
-
-    /// Like [`keep`], for files of the snapshot of `table`.
-    pub(super) fn keep<'a>(
-        &self,
-        table: &PinnedTable,
-        pruner: Option<&PruningPredicate>,
-        all: Vec<&'a DataFile>,
-    ) -> Vec<&'a DataFile> {
-        let Some(pruner) = pruner else { return all };
-        let files = Vec::from_iter(all.iter().map(|&file| std::ptr::from_ref(file).addr()));
-        let key = (Arc::clone(pruner.orig_expr()), files);
-        let known = self.0.lock().iter().find(|it| it.0 == key).map(|it| it.1.clone());
-        let verdicts = known.or_else(|| {
-            let (verdicts, mut known) = (judge(table, pruner, &all)?, self.0.lock());
-            if known.len() < Self::MOST_FILTERS {
-                known.push((key, verdicts.clone()));
-            }
-            Some(verdicts)
-        });
-        passing(all, verdicts)
-    }
+    (containers.count() > 0).then(|| pruner.prune(&LedgerStatistics { table, containers }).ok())?
 }
 
 /// What the ledger says of each container, in the shape that DataFusion prunes by. NULL is "unknown".
 struct LedgerStatistics<'a, T> {
     table: &'a PinnedTable,
-    containers: &'a [&'a T],
+    containers: &'a T,
 }
 
-impl<T: Container> LedgerStatistics<'_, T> {
+impl<T: Containers> LedgerStatistics<'_, T> {
     fn of(&self, column: &Column) -> Option<(&DataType, impl Iterator<Item = &ColumnStats>)> {
         let (index, field) = self.table.schema.column_with_name(column.name())?;
         let stored = &self.table.snapshot.definition().schema;
-        Some((
-            field.data_type(),
-            self.containers.iter().map(move |it| it.column_stats(stored, index)),
-        ))
+        Some((field.data_type(), self.containers.column_stats(stored, index)))
     }
 
     fn bounds(
@@ -150,9 +130,9 @@ impl<T: Container> LedgerStatistics<'_, T> {
     }
 }
 
-impl<T: Container> PruningStatistics for LedgerStatistics<'_, T> {
+impl<T: Containers> PruningStatistics for LedgerStatistics<'_, T> {
     fn num_containers(&self) -> usize {
-        self.containers.len()
+        self.containers.count()
     }
 
     fn min_values(&self, column: &Column) -> Option<ArrayRef> {
@@ -168,7 +148,7 @@ impl<T: Container> PruningStatistics for LedgerStatistics<'_, T> {
     }
 
     fn row_counts(&self) -> Option<ArrayRef> {
-        Some(Arc::new(UInt64Array::from_iter_values(self.containers.iter().map(|it| it.rows()))))
+        Some(Arc::new(UInt64Array::from_iter_values(self.containers.rows())))
     }
 
     fn contained(&self, _: &Column, _: &HashSet<ScalarValue>) -> Option<BooleanArray> {

@@ -31,12 +31,14 @@ pub(super) struct Source<'a> {
 impl Source<'_> {
     /// About how many values the series column `name` has.
     pub(super) fn series_values(&self, name: &str) -> Option<u64> {
-        estimate::series_values(&self.table.snapshot, &self.table.files_around(self.scan), name)
+        let largest = self.table.files_around(self.scan).largest()?;
+        estimate::series_values(&self.table.snapshot, &[largest], name)
     }
 
     /// About how many buckets of `micros` the time column `name` fills.
     pub(super) fn buckets(&self, name: &str, micros: u64) -> Option<u64> {
-        estimate::buckets(&self.table.snapshot, self.table.files_around(self.scan), name, micros)
+        let files = self.table.files_around(self.scan).in_order();
+        estimate::buckets(&self.table.snapshot, files, name, micros)
     }
 
     /// The series column by which the copies are in order.

@@ -79,7 +79,7 @@ fn raw_scans(
         let has_time = table.snapshot.definition().options.time_column.is_some();
         let filters = unnormalize_cols(scan.filters.iter().cloned());
         let filter = scan::predicate(&planning.state, scan.source.schema(), &filters)?;
-        let files = table.files_for(filter.as_ref()).len();
+        let files = table.files_for(filter.as_ref()).count();
         let why = if has_time { why } else { "the table has no time_column, and so no summaries" };
         if files > 0 && (has_time || table.rows() as f64 >= SLOW_ROWS) {
             scans.push(RawScan { table: table.snapshot.name().to_string(), files, why });

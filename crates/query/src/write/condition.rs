@@ -126,7 +126,12 @@ impl Where {
     /// The keys of the files that may have a row which passes.
     pub(crate) fn candidates(&self, snapshot: &Snapshot) -> Vec<String> {
         let table = PinnedTable::new(snapshot.clone());
-        table.files_for(Some(&self.predicate)).iter().map(|file| file.key.clone()).collect()
+        table
+            .files_for(Some(&self.predicate))
+            .in_order()
+            .iter()
+            .map(|file| file.key.clone())
+            .collect()
     }
 
     /// The verdict on each of `rows`, which have only those [columns](Where::columns).

@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use super::{DataFile, Entry};
 use crate::delta::actions::Add;
 use crate::delta::stats::{self, StatsText};
-use crate::{Bound, ColumnStats, TableName};
+use crate::{Bound, ColumnStats, Outline, TableName};
 
 const ZSTD_LEVEL: i32 = 3;
 const CHECKED: &str = "entries that match their checksum are as they were written";
@@ -180,9 +180,23 @@ impl Entries {
         self.digests.texts().parse(index)
     }
 
-    pub(super) fn column_stats(&self, index: usize, field: &Field) -> Option<&ColumnStats> {
-        let columns = self.stats.get(field.name())?;
-        columns.of_each.get_or_init(|| columns.parse(field)).get(index)
+    /// What is known of `field` in each file. Nothing is in those that come after these.
+    pub(crate) fn stats_of_each(&self, field: &Field) -> &[ColumnStats] {
+        let columns = self.stats.get(field.name());
+        columns.map_or(&[], |columns| columns.of_each.get_or_init(|| columns.parse(field)))
+    }
+
+    /// The outline of each file, in a table whose time column is `time`.
+    pub(crate) fn outlines(&self, time: Option<&Field>) -> Arc<[Outline]> {
+        let times = time.map_or(&[][..], |time| self.stats_of_each(time));
+        // Few of the descriptions will be read, and they are most of an entry.
+        let summaries = self.tags.get(super::summaries::TAG).map(Column::decompress);
+        let (rows, summaries) = (self.rows.decompress(), summaries.unwrap_or_default());
+        let outline = |index| {
+            let times = times.get(index).unwrap_or(ColumnStats::UNKNOWN);
+            Outline::new(rows.parse(index), times, summaries.get(index).is_some())
+        };
+        (0..rows.ends.len()).map(outline).collect()
     }
 
     /// What is known of `field` in all the files together.

@@ -146,7 +146,7 @@ impl DataFile {
                 own.columns.get_or_init(|| stats::columns(&own.add.stats, schema)).get(index)
             }
             Entry::Shared(entries, file) => {
-                schema.fields().get(index).and_then(|field| entries.column_stats(*file, field))
+                schema.fields().get(index).and_then(|field| entries.stats_of_each(field).get(*file))
             }
         };
         known.unwrap_or(ColumnStats::UNKNOWN)

@@ -4,6 +4,7 @@
 //! and the infinities, long strings, decimals, and years that do not have four digits.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use arrow::array::{Array, ArrowPrimitiveType, AsArray, PrimitiveArray, RecordBatch};
 use arrow::compute::cast;
@@ -40,6 +41,14 @@ pub struct ColumnStats {
 impl ColumnStats {
     pub(crate) const UNKNOWN: &ColumnStats =
         &ColumnStats { min: None, max: None, null_count: None };
+
+    /// All the values of a column of integers or times.
+    pub fn span(&self) -> Option<Range<i64>> {
+        match (&self.min, &self.max) {
+            (Some(Bound::Int(first)), Some(Bound::Int(last))) => Some(*first..last.checked_add(1)?),
+            _ => None,
+        }
+    }
 
     /// Whatever cannot be understood is unknown.
     pub(crate) fn parse([min, max, null_count]: StatsText, data_type: &DataType) -> ColumnStats {

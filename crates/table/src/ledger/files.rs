@@ -197,6 +197,11 @@ impl Files {
         !self.removed.is_empty()
     }
 
+    /// The paths of the files in the manifests that are not live.
+    pub(crate) fn removed(&self) -> impl Iterator<Item = &Arc<str>> {
+        self.removed.keys()
+    }
+
     /// The files that are in no manifest, in order of path.
     pub(crate) fn added(&self) -> impl DoubleEndedIterator<Item = &Arc<DataFile>> {
         self.added.values()

@@ -11,13 +11,14 @@ use std::fmt;
 use std::sync::{Arc, OnceLock};
 
 use apiary_bucket::Bucket;
-use arrow::datatypes::{DataType, Schema};
+use arrow::datatypes::{DataType, Field, Schema};
 use bytes::Bytes;
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use super::files::Totals;
 use crate::data_file::Entries;
-use crate::{Bound, ColumnStats, DataFile, Result, TableName};
+use crate::{Bound, ColumnStats, DataFile, Outline, Result, TableName};
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct ManifestId(#[serde(with = "hex")] [u8; 16]);
@@ -56,11 +57,15 @@ pub struct Manifest {
     extent: Extent,
     entries: OnceLock<Arc<Entries>>,
     files: OnceLock<Vec<Arc<DataFile>>>,
+    outlines: Mutex<Option<Outlines>>,
     /// Set from the start if the entries are not.
     stats: OnceLock<Stats>,
     /// Set if it was made from a [`Header`].
     source: Option<Source>,
 }
+
+/// Those of the files, and the name of the time column that they are by.
+type Outlines = (Option<String>, Arc<[Outline]>);
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 struct Extent {
@@ -113,13 +118,15 @@ impl Manifest {
     }
 
     fn new(table: &TableName, id: ManifestId, Stored { extent, entries }: Stored) -> Manifest {
-        let (files, stats, source) = Default::default();
-        Manifest { id, table: table.clone(), extent, entries: entries.into(), files, stats, source }
+        let (files, outlines, stats, source) = Default::default();
+        let (table, entries) = (table.clone(), entries.into());
+        Manifest { id, table, extent, entries, files, outlines, stats, source }
     }
 
     /// A manifest whose entries are left in `bucket` until they are [fetched](Manifest::fetch).
     pub(super) fn unfetched(table: &TableName, header: Header, bucket: &Bucket) -> Manifest {
-        let (Header { id, extent, stats }, (entries, files)) = (header, Default::default());
+        let (Header { id, extent, stats }, (entries, files, outlines)) =
+            (header, Default::default());
         let times = stats.times.iter().map(|(name, &(first, last))| {
             let (min, max) = (Some(Bound::Int(first)), Some(Bound::Int(last)));
             (name.clone(), ColumnStats { min, max, null_count: None })
@@ -129,7 +136,8 @@ impl Manifest {
             times: times.collect(),
             fetching: Default::default(),
         });
-        Manifest { id, table: table.clone(), extent, entries, files, stats: stats.into(), source }
+        let (table, stats) = (table.clone(), stats.into());
+        Manifest { id, table, extent, entries, files, outlines, stats, source }
     }
 
     /// If it is unfetched, a copy that can be fetched without this one's gaining any entries.
@@ -224,6 +232,17 @@ impl Manifest {
         known.unwrap_or(ColumnStats::UNKNOWN)
     }
 
+    pub(crate) fn stats_of_each(&self, field: &Field) -> &[ColumnStats] {
+        self.entries().stats_of_each(field)
+    }
+
+    /// That of each file, in a table whose time column is `time`.
+    pub(crate) fn outlines(&self, time: Option<&Field>) -> Arc<[Outline]> {
+        let (mut known, name) = (self.outlines.lock(), time.map(Field::name));
+        known.take_if(|(theirs, _)| theirs.as_ref() != name);
+        Arc::clone(&known.get_or_insert_with(|| (name.cloned(), self.entries().outlines(time))).1)
+    }
+
     /// Whether any of its files has [long values](DataFile::long_values).
     pub fn has_long_values(&self) -> bool {
         self.stats.get().map_or_else(|| self.entries().has_long_values(), |it| it.has_long_values)
@@ -234,11 +253,11 @@ impl Manifest {
     }
 
     /// Whether `path` lies between its first and its last.
-    pub(super) fn spans(&self, path: &str) -> bool {
+    pub(crate) fn spans(&self, path: &str) -> bool {
         *self.extent.first_path <= *path && *path <= *self.extent.last_path
     }
 
-    pub(super) fn files(&self) -> &[Arc<DataFile>] {
+    pub(crate) fn files(&self) -> &[Arc<DataFile>] {
         self.files.get_or_init(|| self.entries().files(&self.table))
     }
 
@@ -249,9 +268,13 @@ impl Manifest {
     }
 
     pub(super) fn get(&self, path: &str) -> Option<&Arc<DataFile>> {
+        self.place_of(path).map(|place| &self.files()[place])
+    }
+
+    pub(crate) fn place_of(&self, path: &str) -> Option<usize> {
         let files = self.spans(path).then(|| self.files())?;
         let folder_bytes = files[0].key.len() - self.extent.first_path.len();
-        files.get(files.binary_search_by(|file| file.key[folder_bytes..].cmp(path)).ok()?)
+        files.binary_search_by(|file| file.key[folder_bytes..].cmp(path)).ok()
     }
 }
 

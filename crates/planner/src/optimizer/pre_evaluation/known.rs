@@ -194,8 +194,8 @@ fn bounds_in_the_ledger(expr: &Expr, plan: &LogicalPlan) -> Option<Vec<f64>> {
     let schema = &table.snapshot.definition().schema;
     let (index, field) = schema.column_with_name(&expr.try_as_col()?.name)?;
     field.data_type().is_numeric().then_some(())?;
-    for file in table.files_around(scan) {
-        let stats = file.column_stats(schema, index);
+    let files = table.files_around(scan);
+    for (stats, file) in files.column_stats(index).zip(files.outlines()) {
         for bound in [&stats.min, &stats.max] {
             match bound {
                 Some(Bound::Int(whole)) => bounds.push(*whole as f64),

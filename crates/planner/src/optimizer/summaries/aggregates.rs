@@ -69,7 +69,7 @@ pub(super) fn rewrite(
     if let Some(obstacle) = needs.obstacle {
         return Ok((
             None,
-            Report::all_raw(trace.name().as_str(), trace.files(planner.session)?.len(), obstacle),
+            Report::all_raw(trace.name().as_str(), trace.files(planner.session)?.count(), obstacle),
         ));
     }
 

@@ -7,8 +7,8 @@
 
 use std::ops::Range;
 
+use apiary_exec::scan::Stretches;
 use apiary_exec::scan::ranges::InRanges;
-use apiary_exec::scan::{Stretches, skipping};
 use datafusion::common::tree_node::Transformed;
 use datafusion::common::{Column, Result, ScalarValue};
 use datafusion::logical_expr::utils::conjunction;
@@ -60,7 +60,7 @@ fn passing(
     let tests = filters.iter().filter(|filter| is_roundabout(filter, needs)).cloned();
     let Some(test) = conjunction(tests).map(as_inequalities) else { return Ok(None) };
     needs.steady(&test)?;
-    let (None, Some(times)) = (&needs.obstacle, times_of(planner, trace, &needs.time)?) else {
+    let (None, Some(times)) = (&needs.obstacle, times_of(planner, trace)?) else {
         return Ok(None);
     };
     let times = times.within(&needs.range_allowed_by(&filters));
@@ -108,9 +108,8 @@ fn as_inequalities(test: Expr) -> Expr {
 }
 
 /// All the times in the files that the scan would read, if the ledger knows them.
-fn times_of(planner: &Planner, trace: &Trace, time: &str) -> Result<Option<Stretches>> {
-    let table = trace.table.snapshot.definition();
-    let files = trace.files(planner.session)?.into_iter();
-    let files = files.filter(|file| skipping::nulls(table, file, time) != Some(file.rows));
-    Ok(files.map(|file| skipping::span(table, file)).collect())
+fn times_of(planner: &Planner, trace: &Trace) -> Result<Option<Stretches>> {
+    let files = trace.files(planner.session)?;
+    let timed = files.outlines().filter(|file| file.rows_without_time != Some(file.rows));
+    Ok(timed.map(|file| file.span.clone()).collect())
 }

@@ -12,7 +12,7 @@ use apiary_exec::runtime::rewrites::{Rewrite, Rewrites};
 use apiary_exec::scan::{Portions, ScanFile, Stretches, WantedValues, skipping};
 use apiary_table::{DataFile, Snapshot};
 use arrow::datatypes::Field;
-use datafusion::common::{HashMap, Result};
+use datafusion::common::Result;
 
 use super::cells::Form;
 use super::lineage::Trace;
@@ -20,11 +20,12 @@ use super::needs::Needs;
 use super::probe::Prober;
 use super::readings::Chooser;
 use super::report::Tally;
+use super::units::{Unit, Units};
 use super::{Planner, Report};
 use crate::summary::file_set::Hints;
-use crate::summary::packs::{Member, Pack};
+use crate::summary::packs::Places;
 use crate::summary::state::State;
-use crate::summary::{Granularity, Owner, Rollup, Summarised};
+use crate::summary::{Granularity, Rollup, Summarised};
 
 /// Costs are in raw rows. Merging a cell is worth a few, and one more object many.
 const CELL_COST: u64 = 2;
@@ -51,15 +52,6 @@ pub(super) struct Reads {
     pub(super) hints: Hints,
 }
 
-/// A file that the query would read, or a pack that has some. Whether that holds is checked only if it is chosen.
-enum Unit<'a> {
-    File(&'a DataFile),
-    Pack(Box<Summarised<'a>>, Vec<Unit<'a>>),
-}
-
-/// The files of a query that no pack has taken yet, by key.
-type Loose<'a> = HashMap<&'a str, &'a DataFile>;
-
 /// The time that a rung is offered.
 #[derive(Clone)]
 struct Offer {
@@ -80,6 +72,7 @@ struct Ladder {
 
 pub(super) struct Coverer<'a> {
     snapshot: &'a Snapshot,
+    units: &'a Units<'a>,
     needs: &'a Needs<'a>,
     prober: Prober,
     /// The range that the query's filters allow. It bears only on costs.
@@ -136,62 +129,35 @@ impl<'a> Coverer<'a> {
     }
 
     fn cover(
-        planner: &'a Planner,
-        trace: &'a Trace,
-        needs: &'a Needs,
-        cover_unit: impl Fn(&mut Self, &Unit<'a>),
+        planner: &Planner,
+        trace: &Trace,
+        needs: &Needs,
+        cover_unit: impl for<'u> Fn(&mut Coverer<'u>, &Unit<'u>),
     ) -> Result<Cover<BTreeMap<Form, Reads>>> {
-        let (snapshot, files) = (&trace.table.snapshot, trace.files(planner.session)?);
+        let (snapshot, filter) = (&trace.table.snapshot, trace.predicate(planner.session)?);
+        let files = trace.table.files_in(planner.session, filter.as_ref());
+        let index = planner.packs.get(snapshot.name());
+        let places = index.map(|index| Places::of(index, planner.session)).unwrap_or_default();
+        let packs = index.map_or(&[][..], |index| &index.0);
+        let asked = needs.range_allowed_by(&trace.filters);
+        let units = Units::new((&trace.table, &files), (packs, &places), asked.clone());
         let mut this = Coverer {
             snapshot,
+            units: &units,
             needs,
             prober: Prober::new(planner.session, needs)?,
-            asked: needs.range_allowed_by(&trace.filters),
-            wanted_values: WantedValues::of(trace.predicate(planner.session)?.as_ref()),
+            asked,
+            wanted_values: WantedValues::of(filter.as_ref()),
             summaries: BTreeMap::new(),
             raw: Reads::nothing(needs.time_field()),
-            tally: Tally::of(&files),
+            tally: Tally::of(files.rows()),
         };
-        let mut loose: Loose = files.iter().map(|&file| (file.key.as_str(), file)).collect();
-        let packs = planner.packs.get(snapshot.name()).into_iter().flat_map(|index| &index.0);
-        let mut units: Vec<_> = packs.flat_map(|pack| this.arrange(pack, &mut loose)).collect();
-        units.extend(BTreeMap::from_iter(loose).into_values().map(Unit::File));
-        units.iter().for_each(|unit| cover_unit(&mut this, unit));
+        units.tops().iter().for_each(|unit| cover_unit(&mut this, unit));
         let Coverer { summaries, raw, tally, .. } = this;
         Ok(Cover { summaries, raw, report: tally.report(snapshot.name()) })
     }
 
-    /// Takes the files of `pack` out of `loose`. Any others of its files have no row that passes the
-    /// query's filters, so it does no harm that their cells are read.
-    fn arrange(&self, pack: &'a Pack, loose: &mut Loose<'a>) -> Vec<Unit<'a>> {
-        if pack.span.end < self.asked.start || pack.span.start > self.asked.end {
-            return Vec::new();
-        }
-        let members = pack.members.iter().flat_map(|member| match member {
-            Member::File(key) => Vec::from_iter(loose.remove(key.as_str()).map(Unit::File)),
-            Member::Pack(pack) => self.arrange(pack, loose),
-        });
-        let members: Vec<_> = members.collect();
-        match Summarised::pack(pack, self.snapshot.definition()) {
-            Some(summarised) if self.may_stand_for(pack, &members) => {
-                vec![Unit::Pack(Box::new(summarised), members)]
-            }
-            _ => members,
-        }
-    }
-
-    /// Whether `pack` is worth considering for a query that wants these of its `members`. Showing that a cumulative
-    /// pack holds takes the entries of all its files, and a query of recent times has not fetched the old ones.
-    fn may_stand_for(&self, pack: &Pack, members: &[Unit]) -> bool {
-        let files = || members.iter().map(Unit::files).sum::<usize>();
-        match pack.is_cumulative {
-            true if self.snapshot.has_old_files() => 2 * files() > pack.file_count(),
-            true => files() > 1,
-            false => !members.is_empty(),
-        }
-    }
-
-    fn take_latest(&mut self, unit: &Unit, may_go_by_bands: &dyn Fn(&[&String]) -> bool) {
+    fn take_latest(&mut self, unit: &Unit<'a>, may_go_by_bands: &dyn Fn(&[&String]) -> bool) {
         let latest_of = |source: &Summarised| -> Result<Vec<ScanFile>, String> {
             self.check_columns(source, may_go_by_bands)?;
             let latest = source.manifest.latest.ok_or("its latest rows were not kept")?;
@@ -201,50 +167,51 @@ impl<'a> Coverer<'a> {
                 .ok_or("the query divides its span of time".into())
         };
         let latest = match unit {
-            Unit::File(file) => {
+            Unit::File(file, _) => {
                 Summarised::file(file, self.snapshot.definition()).and_then(|it| latest_of(&it))
             }
             Unit::Pack(pack, _) => latest_of(pack).and_then(|latest| {
-                unit.holds_for(self.snapshot).then_some(latest).ok_or("a file is gone".to_owned())
+                self.units.holds(unit).then_some(latest).ok_or("a file is gone".to_owned())
             }),
         };
         match (latest, unit) {
             (Ok(latest), _) => {
                 self.tally.whole(
                     format!("latest rows{}", unit.packed()),
-                    unit.files(),
+                    self.units.files(unit),
                     latest.iter().map(|it| it.rows).sum(),
                 );
                 self.reads_of(&Form::PLAIN).files.extend(latest);
             }
-            (Err(why), Unit::File(file)) => {
+            (Err(why), Unit::File(file, _)) => {
                 self.tally.raw(&why, file.rows);
                 self.raw.files.push(ScanFile::from(*file));
             }
-            (Err(_), Unit::Pack(_, members)) => {
-                members.iter().for_each(|it| self.take_latest(it, may_go_by_bands))
+            (Err(_), Unit::Pack(..)) => {
+                self.units.members(unit).iter().for_each(|it| self.take_latest(it, may_go_by_bands))
             }
         }
     }
 
-    fn roll_up(&mut self, unit: &Unit, chooser: &Chooser, offer: &Offer) {
+    fn roll_up(&mut self, unit: &Unit<'a>, chooser: &Chooser, offer: &Offer) {
         match unit {
-            Unit::Pack(pack, _) if offer.times.within(&pack.span).is_empty() => {}
-            Unit::Pack(pack, members) => {
+            Unit::Pack(pack, _) if !offer.times.touches(&pack.span) => {}
+            Unit::Pack(pack, _) => {
+                let members = &self.units.members(unit);
                 let rung = rungs(chooser, pack).unwrap_or_default().into_iter().find_map(|rung| {
                     let rest = self.ragged(pack, rung.0, offer)?;
                     self.suits(pack, rung.0, members, offer, &rest).then_some((rung, rest))
                 });
-                let rung = rung.filter(|_| unit.holds_for(self.snapshot));
+                let rung = rung.filter(|_| self.units.holds(unit));
                 if let Some((rung, rest)) = &rung {
                     self.read_cells(unit, pack, rung, offer, rest);
                 }
                 let rest = rung.as_ref().map_or(offer, |(_, rest)| rest);
                 members.iter().for_each(|member| self.roll_up(member, chooser, rest));
             }
-            Unit::File(file) => match Summarised::file(file, self.snapshot.definition()) {
+            Unit::File(file, _) => match Summarised::file(file, self.snapshot.definition()) {
                 Err(why) => self.read_rows(file, offer, &why),
-                Ok(source) if offer.times.within(&source.span).is_empty() => {}
+                Ok(source) if !offer.times.touches(&source.span) => {}
                 Ok(source) => {
                     let (rollups, why) = match rungs(chooser, &source) {
                         Ok(rollups) => (rollups, "it has no rollup fine enough".to_owned()),
@@ -281,7 +248,9 @@ impl<'a> Coverer<'a> {
         if !manifest.has_latest_by(dimensions) {
             return Err("its latest rows are not kept by counters".to_owned());
         }
-        let lacking = self.needs.complete.iter().find(|it| !source.is_complete(self.snapshot, it));
+        let lacking = self.needs.complete.iter().find(|it| {
+            !self.snapshot.is_plainly_complete(it) && !source.is_complete(self.snapshot, it)
+        });
         lacking.map_or(Ok(()), |column| Err(format!("{column} is NULL in some rows")))
     }
 
@@ -331,7 +300,7 @@ impl<'a> Coverer<'a> {
         let mut spans = Vec::new();
         let spared = members.iter().filter(|member| {
             let before = spans.len();
-            self.add_spans(member, &taken, &mut spans);
+            self.units.add_spans(member, &taken, &mut spans);
             spans.len() > before
         });
         let spared = spared.count() as f64;
@@ -339,20 +308,6 @@ impl<'a> Coverer<'a> {
         let useful = Stretches::from_iter(spans).shared_with(&taken).micros() as f64;
         let in_vain = 1.0 - useful / pack.span.end.abs_diff(pack.span.start) as f64;
         self.cells_fetched(pack, rollup) * in_vain <= spared * CELLS_PER_OBJECT
-    }
-
-    /// Adds the spans of those of the query's files in `unit` that have any of `times`.
-    fn add_spans(&self, unit: &Unit, times: &Stretches, spans: &mut Vec<Range<i64>>) {
-        match unit {
-            Unit::File(file) => {
-                let span = skipping::span(self.snapshot.definition(), file);
-                spans.extend(span.filter(|span| !times.within(span).is_empty()));
-            }
-            Unit::Pack(pack, _) if times.within(&pack.span).is_empty() => {}
-            Unit::Pack(_, members) => {
-                members.iter().for_each(|it| self.add_spans(it, times, spans))
-            }
-        }
     }
 
     /// A guess at how many cells of `rollup` are in the pages of the series that the query names.
@@ -422,9 +377,9 @@ impl<'a> Coverer<'a> {
         }
         self.tally.skip(skipped);
         match offer.left_by {
-            None => self.tally.whole(what, unit.files(), cells),
+            None => self.tally.whole(what, self.units.files(unit), cells),
             Some(granularity) => {
-                self.tally.part(what, unit.files(), cells, granularity, &offer.times)
+                self.tally.part(what, self.units.files(unit), cells, granularity, &offer.times)
             }
         }
         for object in objects {
@@ -475,28 +430,5 @@ impl Reads {
             self.portions.by_key.insert(file.key.clone(), times);
         }
         self.files.push(file);
-    }
-}
-
-impl Unit<'_> {
-    fn files(&self) -> usize {
-        match self {
-            Unit::File(_) => 1,
-            Unit::Pack(_, members) => members.iter().map(Unit::files).sum(),
-        }
-    }
-
-    /// Whether all the files that it stands for are in `snapshot`. The query's own are, and need no look-up.
-    fn holds_for(&self, snapshot: &Snapshot) -> bool {
-        match self {
-            Unit::Pack(source, _) if let Owner::Pack(pack) = source.owner => {
-                pack.file_count() == self.files() || pack.holds_for(snapshot)
-            }
-            _ => true,
-        }
-    }
-
-    fn packed(&self) -> &'static str {
-        if matches!(self, Unit::Pack(..)) { ", packed" } else { "" }
     }
 }

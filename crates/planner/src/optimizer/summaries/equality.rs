@@ -222,8 +222,8 @@ fn is_worth_searching(
     (reading, value): (&str, &Expr),
 ) -> Result<bool> {
     let (table, files) = (trace.table.snapshot.definition(), trace.files(planner.session)?);
-    let largest = files.iter().max_by_key(|file| file.rows);
-    let Some(Ok(Summarised { manifest, .. })) = largest.map(|it| Summarised::file(it, table))
+    let Some(Ok(Summarised { manifest, .. })) =
+        files.largest().map(|it| Summarised::file(it, table))
     else {
         return Ok(false);
     };
@@ -234,5 +234,5 @@ fn is_worth_searching(
             .iter()
             .any(|it| !cuts[0].is_over(it.1.value()) && cuts[1].is_over(it.0.value()))
     });
-    Ok(!is_code && files.iter().map(|file| file.rows).sum::<u64>() >= LEAST_ROWS)
+    Ok(!is_code && files.rows() >= LEAST_ROWS)
 }

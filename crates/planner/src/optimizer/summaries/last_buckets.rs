@@ -11,7 +11,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use apiary_exec::scan::{Stretches, skipping};
+use apiary_exec::scan::Stretches;
 use datafusion::common::{Result, ScalarValue};
 use datafusion::logical_expr::{Expr, Filter, LogicalPlan, Sort, SortExpr, lit};
 
@@ -93,7 +93,7 @@ impl Shortened {
         let condition = if *nulls_first { is_near.or(key.is_null()) } else { is_near };
         let input = LogicalPlan::Filter(Filter::try_new(condition, Arc::clone(&aggregate.input))?);
         let plan = above.on(Some((with_input(above.base, 0, input)?, Report::default())))?;
-        let rows = trace.files(planner.session)?.iter().map(|file| file.rows).sum();
+        let rows = trace.files(planner.session)?.rows();
         Ok(plan.map(|(plan, _)| Shortened { plan, stretch, rows }))
     }
 
@@ -129,11 +129,13 @@ fn guess(
     values: usize,
 ) -> Result<Option<(Range<i64>, ScalarValue)>> {
     // Stray dates are in small files, which have no summaries.
-    let files = trace.files(planner.session)?.into_iter().filter(|it| it.summaries().is_some());
-    let spans = files.filter_map(|it| skipping::span(trace.table.snapshot.definition(), it));
-    let times = Stretches::from_iter(spans).within(&needs.range_allowed_by(&trace.filters));
+    let (files, asked) = (trace.files(planner.session)?, needs.range_allowed_by(&trace.filters));
+    let spans = files.outlines().filter(|it| it.is_summarised).filter_map(|it| it.span.as_ref());
+    let spans = spans.map(|span| span.start.max(asked.start)..span.end.min(asked.end));
+    let all =
+        spans.filter(|it| !it.is_empty()).reduce(|a, b| a.start.min(b.start)..a.end.max(b.end));
     let prober = Prober::new(planner.session, needs)?;
-    let (Some(all), Ok(bucket)) = (times.hull(), prober.compile(planner.session, bucket)) else {
+    let (Some(all), Ok(bucket)) = (all, prober.compile(planner.session, bucket)) else {
         return Ok(None);
     };
     let steps = values as i64 + 1;

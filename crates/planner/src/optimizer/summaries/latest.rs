@@ -301,7 +301,7 @@ impl<'a> Case<'a> {
     fn rows_found(&mut self, planner: &Planner) -> Result<Option<(LogicalPlanBuilder, Report)>> {
         let files = self.trace.files(planner.session)?;
         let rows = |is_summarised: bool| -> u64 {
-            let files = files.iter().filter(|file| file.summaries().is_some() == is_summarised);
+            let files = files.outlines().filter(|file| file.is_summarised == is_summarised);
             files.map(|file| file.rows).sum()
         };
         // A search reads new files raw, so it saves nothing where they are much of the work.

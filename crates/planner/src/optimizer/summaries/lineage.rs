@@ -7,7 +7,7 @@
 use std::sync::Arc;
 
 use apiary_exec::scan;
-use apiary_table::{Bound, ColumnStats, DataFile, TableName};
+use apiary_table::{Bound, ColumnStats, Outline, TableName};
 use datafusion::catalog::TableProvider;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
 use datafusion::common::{Column, DFSchema, JoinType, Result, TableReference};
@@ -22,7 +22,7 @@ use datafusion::physical_expr::PhysicalExpr;
 
 use super::cover::Reads;
 use super::{Report, Rewritten};
-use crate::catalog::PinnedTable;
+use crate::catalog::{Candidates, PinnedTable};
 use crate::optimizer::pre_evaluation::periods;
 
 /// Qualifies the columns of the traced table.
@@ -191,24 +191,31 @@ impl Trace {
 
     /// How many of the table's rows are in files where `column` may be NULL.
     pub(super) fn rows_near_nulls(&self, column: &str) -> u64 {
-        let (table, files) =
-            (self.table.snapshot.definition(), self.table.files_around(&self.scan).into_iter());
-        let files = files.filter(|file| scan::skipping::nulls(table, file, column) != Some(0));
-        files.map(|file| file.rows).sum()
+        let (snapshot, files) = (&self.table.snapshot, || self.table.files_around(&self.scan));
+        match snapshot.definition().schema.index_of(column) {
+            Ok(_) if snapshot.is_plainly_complete(column) => 0,
+            Ok(index) => {
+                let files = files();
+                let files = files.column_stats(index).zip(files.outlines());
+                files.filter(|(stats, _)| stats.null_count != Some(0)).map(|(_, it)| it.rows).sum()
+            }
+            Err(_) => files().rows(),
+        }
     }
 
     /// How far from zero the integers in `column` can be, by the ledger.
     pub(super) fn reach(&self, column: &str) -> f64 {
         let schema = &self.table.snapshot.definition().schema;
         let Ok(index) = schema.index_of(column) else { return f64::INFINITY };
-        let of_file = |file: &DataFile| match file.column_stats(schema, index) {
+        let of_file = |(stats, file): (&ColumnStats, &Outline)| match stats {
             ColumnStats { min: Some(Bound::Int(min)), max: Some(Bound::Int(max)), .. } => {
                 min.unsigned_abs().max(max.unsigned_abs()) as f64
             }
             ColumnStats { null_count, .. } if *null_count == Some(file.rows) => 0.0,
             _ => f64::INFINITY,
         };
-        self.table.files_around(&self.scan).into_iter().map(of_file).fold(0.0, f64::max)
+        let files = self.table.files_around(&self.scan);
+        files.column_stats(index).zip(files.outlines()).map(of_file).fold(0.0, f64::max)
     }
 
     /// Conditions on the table alone, which a row must meet before it gets to any join.
@@ -246,7 +253,7 @@ impl Trace {
     }
 
     /// The files that the scan would read.
-    pub(super) fn files(&self, session: &SessionState) -> Result<Vec<&DataFile>> {
+    pub(super) fn files(&self, session: &SessionState) -> Result<Candidates<'_>> {
         Ok(self.table.files_in(session, self.predicate(session)?.as_ref()))
     }
 

@@ -32,6 +32,7 @@ mod report;
 mod rising;
 mod series_times;
 mod split;
+mod units;
 mod windows;
 
 use std::cell::{Cell, RefCell};

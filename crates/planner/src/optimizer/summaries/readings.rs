@@ -278,10 +278,14 @@ impl Chooser<'_> {
                 .all(|it| it.is_upper == *is_lowest || !may_divide(it.cut, Some(bands)));
         let leads_the_nulls = !(uses.minds_nulls || *nulls_first)
             || self.filters.iter().any(|it| drops_nulls(it, reading, &self.needs.schema))
-            || source.has_nulls_apart(self.snapshot, reading);
+            || self.has_nulls_apart(source, reading);
         let wants_the_first = self.states.iter().eq([&State::Min(self.needs.time.clone())]);
         let is_enough = readings == [reading] && !source.manifest.unmeasured.contains(reading);
         (is_enough && wants_the_first && leads_the_values && leads_the_nulls).then_some(extreme)
+    }
+
+    fn has_nulls_apart(&self, source: &Summarised, column: &String) -> bool {
+        self.snapshot.is_plainly_complete(column) || source.has_nulls_apart(self.snapshot, column)
     }
 
     /// Whether the query's filters drop every row of the `omitted` series.
@@ -347,11 +351,11 @@ impl Chooser<'_> {
                             .filters
                             .iter()
                             .any(|it| drops_nulls(it, column, &self.needs.schema))
-                        || source.has_nulls_apart(self.snapshot, column));
+                        || self.has_nulls_apart(source, column));
                 if !is_enough || undecided.replace(column).is_some() {
                     return Err(varies());
                 }
-            } else if minds_nulls && !source.has_nulls_apart(self.snapshot, column) {
+            } else if minds_nulls && !self.has_nulls_apart(source, column) {
                 nullable.push(column);
             }
             stand_ins.insert(column.clone(), stand_in);

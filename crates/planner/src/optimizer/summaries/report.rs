@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use apiary_exec::scan::Stretches;
-use apiary_table::{DataFile, TableName};
+use apiary_table::TableName;
 use serde::{Deserialize, Serialize};
 
 use crate::summary::Granularity;
@@ -187,8 +187,8 @@ pub(super) struct Tally {
 }
 
 impl Tally {
-    pub(super) fn of(files: &[&DataFile]) -> Tally {
-        let raw_rows = files.iter().map(|file| file.rows).sum();
+    /// For a scan whose files have so many `raw_rows`.
+    pub(super) fn of(raw_rows: u64) -> Tally {
         Tally { report: Reading { raw_rows, ..Reading::default() }, ..Tally::default() }
     }
 

@@ -8,7 +8,7 @@ use std::ops::Range;
 
 use apiary_exec::scan::ranges::{in_ranges, in_ranges_of_key};
 use apiary_exec::scan::{Stretches, skipping};
-use apiary_table::DataFile;
+use apiary_table::Outline;
 use arrow::datatypes::FieldRef;
 use datafusion::catalog::TableProvider;
 use datafusion::common::{Result, ScalarValue};
@@ -95,9 +95,9 @@ impl SeriesTimes {
     /// Whether its stretches each lie in no more than a few of the files of `trace`, on average.
     pub(super) fn is_in_few_files(&self, session: &SessionState, trace: &Trace) -> Result<bool> {
         const FILES_PER_STRETCH: usize = 8;
-        let (table, times) = (trace.table.snapshot.definition(), self.of_any_series());
-        let spans = trace.files(session)?.into_iter().filter_map(|it| skipping::span(table, it));
-        let files = spans.filter(|span| !times.within(span).is_empty()).count();
+        let (files, times) = (trace.files(session)?, self.of_any_series());
+        let spans = files.outlines().filter_map(|it| it.span.as_ref());
+        let files = spans.filter(|span| times.touches(span)).count();
         Ok(files <= FILES_PER_STRETCH * times.ranges().len())
     }
 
@@ -138,18 +138,20 @@ impl SeriesTimes {
         why: &str,
     ) -> Result<(LogicalPlanBuilder, Report)> {
         let (table, files) = (trace.table.snapshot.definition(), trace.files(session)?);
-        let (mut reads, mut tally) = (Reads::nothing(time), Tally::of(&files));
-        let lacks_times = |file: &DataFile| skipping::nulls(table, file, time.name()) != Some(0);
+        let (mut reads, mut tally) = (Reads::nothing(time), Tally::of(files.rows()));
+        let lacks_times = |file: &Outline| file.rows_without_time != Some(0);
         let (times, mut rows_by_series) = (self.of_any_series(), 0);
-        for &file in &files {
+        let touched = files.keeping(|file| {
+            lacks_times(file) || file.span.as_ref().is_none_or(|span| times.touches(span))
+        });
+        if touched.count() < files.count() {
+            tally.whole(why.into(), files.count() - touched.count(), 0);
+        }
+        for file in touched.in_order() {
             let span = skipping::span(table, file);
             let mut portion = span.map_or(Stretches::ALL_TIME.into(), |span| times.within(&span));
-            if lacks_times(file) {
+            if skipping::nulls(table, file, time.name()) != Some(0) {
                 portion = portion.ranges().iter().cloned().chain([Stretches::NO_TIME]).collect();
-            }
-            if portion.is_empty() {
-                tally.whole(why.into(), 1, 0);
-                continue;
             }
             let rows = skipping::rows_around(table, file, &portion);
             tally.whole(why.into(), 1, rows);
@@ -160,7 +162,7 @@ impl SeriesTimes {
         let (rows, mut report) = (trace.raw_rows(reads)?, tally.report(trace.name()));
         let is_worth_it = 2 * rows_by_series < report.read_rows();
         match &self.column {
-            Some(column) if is_worth_it && !files.into_iter().any(lacks_times) => {
+            Some(column) if is_worth_it && !touched.outlines().any(lacks_times) => {
                 report.spare(report.read_rows() - rows_by_series);
                 let (condition, _) =
                     self.condition(trace, ident(time.name()), Some(ident(column)))?;

@@ -6,19 +6,22 @@ mod cumulative;
 mod from_rows;
 mod merge;
 mod mergers;
+mod places;
 mod shards;
 
 use apiary_exec::scan::{ScanFile, WantedValues};
 use apiary_table::Snapshot;
-use apiary_upkeep::packs::{self, Index};
+use apiary_upkeep::packs;
 
 pub use self::merge::{MergePlan, Progress};
+pub(crate) use self::places::{Branch, KnownPlaces, Places};
 pub(super) use self::shards::ValueRange;
 use super::{Manifest, Summarised};
 
 pub type Pack = packs::Pack<Manifest>;
 pub type Member = packs::Member<Manifest>;
 pub type Packs = packs::Packs<Manifest>;
+pub type Index = packs::Index<Manifest>;
 pub type Indexes = packs::Indexes<Manifest>;
 
 impl packs::Manifest for Manifest {
@@ -28,7 +31,7 @@ impl packs::Manifest for Manifest {
 }
 
 /// The objects that have the latest rows of the packs in `index`, the newest first, up to a few megabytes of them.
-pub fn latest_rows_of(index: &Index<Manifest>, snapshot: &Snapshot) -> Vec<ScanFile> {
+pub fn latest_rows_of(index: &Index, snapshot: &Snapshot) -> Vec<ScanFile> {
     const MOST_BYTES: u64 = 8 << 20;
     let packs = index.0.iter().rev().filter_map(|it| Summarised::pack(it, snapshot.definition()));
     let objects =

@@ -11,7 +11,7 @@
 use std::ops::Range;
 
 use apiary_dialect::session;
-use apiary_exec::scan::{Stretches, skipping};
+use apiary_exec::scan::Stretches;
 use datafusion::common::Result;
 use datafusion::execution::SessionState;
 use datafusion::logical_expr::Expr;
@@ -47,17 +47,22 @@ impl Search {
         }
         // Stray dates are in small files, which have no summaries.
         let table = self.trace.table.snapshot.definition();
-        let files = self.trace.files(session)?.into_iter().filter(|it| it.summaries().is_some());
-        let mut files =
-            Vec::from_iter(files.filter_map(|it| Some((skipping::span(table, it)?, it))));
-        files.sort_by_key(|(span, _)| if self.ends.first { span.start } else { !span.end });
-        let gaps = files.iter().take(FILES_SAMPLED).filter_map(|(span, file)| {
+        let files = self.trace.files(session)?;
+        let files = files.iter().filter(|(_, outline)| outline.is_summarised);
+        let mut files = Vec::from_iter(files.filter_map(|it| Some((it.1.span.as_ref()?, it.0))));
+        let edge = |span: &Range<i64>| if self.ends.first { span.start } else { !span.end };
+        if files.len() > FILES_SAMPLED {
+            files.select_nth_unstable_by_key(FILES_SAMPLED, |(span, it)| (edge(span), &it.key));
+            files.truncate(FILES_SAMPLED);
+        }
+        files.sort_by_key(|(span, _)| edge(span));
+        let gaps = files.iter().filter_map(|(span, file)| {
             let series = Summarised::file(file, table).ok()?.manifest.latest?.rows;
             Some(span.end.abs_diff(span.start) as f64 * series as f64 / file.rows as f64)
         });
         let Some(gap_micros) = gaps.reduce(f64::min) else { return Ok(None) };
         let (span, micros) =
-            (&files[0].0, (SLACK * f64::from(self.ends.rows + 1) * gap_micros) as i64);
+            (files[0].0, (SLACK * f64::from(self.ends.rows + 1) * gap_micros) as i64);
         Ok(Some(match self.ends.first {
             true => i64::MIN..span.start.max(self.asked.start).saturating_add(micros),
             false => span.end.min(self.asked.end).saturating_sub(micros)..i64::MAX,

@@ -91,7 +91,7 @@ impl Search {
 
         let (files, (column, place)) = (self.trace.files(&planning.state)?, self.series().unzip());
         let value = |end: &Open| SeriesTimes::text(&end.group.key[place?]);
-        let mut affordable = files.iter().map(|file| file.rows).sum::<u64>() / SAVING;
+        let mut affordable = files.rows() / SAVING;
         for rows in ROWS_TRIED {
             let stretches = open.iter().map(|end| (value(end), end.stretch(rows)));
             let times = SeriesTimes::new(column.clone(), stretches);

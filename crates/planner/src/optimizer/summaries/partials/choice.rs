@@ -222,10 +222,10 @@ impl Choice {
         report: &mut Report,
     ) -> Result<LogicalPlan> {
         let Choice { granularity, range, read, fresh, intent, renews } = self;
-        let (mut covered, files) = (fresh.clone(), subject.trace.files(session)?);
+        let (mut covered, files) = (fresh.clone(), subject.trace.files(session)?.in_order());
         read.iter().for_each(|(_, part)| covered.add_all(part));
         let rest = subject.reads_beside(&files, &covered, granularity);
-        let mut tally = Tally::of(&subject.whole_files(session)?);
+        let mut tally = Tally::of(subject.whole_files(session)?.iter().map(|it| it.rows).sum());
         let why = report.retract_raw(subject.trace.name(), subject.trace.table.is_whole());
         tally_up(&mut tally, (session, subject), granularity, &why, (&read, &fresh, &rest));
         report.add(tally.report(subject.trace.name()));

@@ -186,7 +186,7 @@ impl Subject {
 
     /// The files that it reads, but for those of which summaries have left only some ragged buckets.
     pub(super) fn whole_files(&self, session: &SessionState) -> Result<Vec<&DataFile>> {
-        let files = self.trace.files(session)?.into_iter();
+        let files = self.trace.files(session)?.in_order().into_iter();
         Ok(files.filter(|file| self.trace.table.portion_of(file).is_none()).collect())
     }
 

@@ -1,0 +1,156 @@
+//! The files of a table that may have rows for a filter.
+//!
+//! The rewrites of one query ask about the same filter many times, and six months are some 20,000 files. So the verdicts
+//! are kept, as a bit for each file, and most questions about those files are answered from their [`Outline`]s.
+
+use std::sync::{Arc, OnceLock};
+
+use apiary_table::{ColumnStats, DataFile, Outline, Section};
+use arrow::buffer::BooleanBuffer;
+use datafusion::physical_expr::PhysicalExpr;
+use parking_lot::Mutex;
+
+use super::{PinnedTable, pruning};
+
+const MOST_FILTERS_KEPT: usize = 32;
+
+type Filter = Option<Arc<dyn PhysicalExpr>>;
+
+/// The numbers of some sections, each with a bit for each of its files.
+type Marks = Arc<[(usize, BooleanBuffer)]>;
+
+/// The files that a table has, and what filters have made of them.
+#[derive(Debug, Default)]
+pub(super) struct Inventory {
+    sections: OnceLock<Vec<Section>>,
+    verdicts: Mutex<Vec<(Filter, Marks)>>,
+}
+
+impl Inventory {
+    /// That of a table which has no other files than those of `section`.
+    pub(super) fn of(section: Section) -> Inventory {
+        Inventory { sections: vec![section].into(), ..Inventory::default() }
+    }
+}
+
+/// Some of the files of a table.
+#[derive(Clone)]
+pub struct Candidates<'a> {
+    sections: &'a [Section],
+    marks: Marks,
+}
+
+impl PinnedTable {
+    /// The files that may hold a row for which `filter` is true, by the ledger's statistics.
+    pub fn files_for(&self, filter: Option<&Arc<dyn PhysicalExpr>>) -> Candidates<'_> {
+        self.files_among(self.subset.as_ref().unwrap_or(&self.inventory), filter)
+    }
+
+    /// Every file of the snapshot, even if this table reads only some.
+    pub(crate) fn all_files(&self) -> Candidates<'_> {
+        self.files_among(&self.inventory, None)
+    }
+
+    fn files_among<'a>(
+        &self,
+        Inventory { sections, verdicts }: &'a Inventory,
+        filter: Option<&Arc<dyn PhysicalExpr>>,
+    ) -> Candidates<'a> {
+        let sections = sections.get_or_init(|| self.snapshot.sections());
+        if let Some((_, marks)) = verdicts.lock().iter().find(|it| it.0.as_ref() == filter) {
+            return Candidates { sections, marks: Arc::clone(marks) };
+        }
+        let files = self.judge(sections, filter);
+        let mut verdicts = verdicts.lock();
+        if verdicts.len() < MOST_FILTERS_KEPT {
+            verdicts.push((filter.cloned(), Arc::clone(&files.marks)));
+        }
+        files
+    }
+
+    fn judge<'a>(
+        &self,
+        sections: &'a [Section],
+        filter: Option<&Arc<dyn PhysicalExpr>>,
+    ) -> Candidates<'a> {
+        let pruner = filter.and_then(|filter| self.pruner(filter));
+        let manifests = sections.iter().filter_map(|it| Some(&**it.manifest()?));
+        let manifests = pruning::keep(self, pruner.as_ref(), manifests.collect());
+        self.snapshot.block_until_fetched(&manifests);
+        let is_kept = |section: &Section| {
+            section
+                .manifest()
+                .is_none_or(|own| manifests.iter().any(|it| std::ptr::eq(*it, &**own)))
+        };
+        let kept = sections.iter().enumerate().filter(|(_, section)| is_kept(section));
+        let marks = kept.map(|(number, section)| (number, section.live())).collect();
+        let mut files = Candidates { sections, marks };
+        if let Some(verdicts) = pruner.and_then(|pruner| pruning::judge(self, &pruner, &files)) {
+            let mut verdicts = verdicts.into_iter();
+            files = files.keeping(|_| verdicts.next().expect("each has a verdict"));
+        }
+        match self.times_allowed_by(filter) {
+            Some(times) => files.keeping(|it| it.span.as_ref().is_none_or(|it| times.touches(it))),
+            None => files,
+        }
+    }
+}
+
+impl<'a> Candidates<'a> {
+    /// Each section that has some of them, and which those are.
+    pub(crate) fn by_section(&self) -> impl Iterator<Item = (&'a Section, &BooleanBuffer)> {
+        self.marks.iter().map(|(number, marks)| (&self.sections[*number], marks))
+    }
+
+    /// Each with its outline. Two nodes may have them in different orders.
+    pub(crate) fn iter(&self) -> impl Iterator<Item = (&'a DataFile, &'a Outline)> {
+        self.by_section().flat_map(|(section, marks)| {
+            let (files, outlines) = (section.files(), section.outlines());
+            marks.set_indices().map(move |place| (&*files[place], &outlines[place]))
+        })
+    }
+
+    pub(crate) fn outlines(&self) -> impl Iterator<Item = &'a Outline> {
+        self.iter().map(|(_, outline)| outline)
+    }
+
+    /// What is known of the column at `index` in each, in the order of [`Candidates::iter`].
+    pub(crate) fn column_stats(&self, index: usize) -> impl Iterator<Item = &'a ColumnStats> {
+        self.by_section()
+            .flat_map(move |(section, marks)| marks.set_indices().map(section.column_stats(index)))
+    }
+
+    pub fn count(&self) -> usize {
+        self.marks.iter().map(|(_, marks)| marks.count_set_bits()).sum()
+    }
+
+    pub(crate) fn rows(&self) -> u64 {
+        self.outlines().map(|it| it.rows).sum()
+    }
+
+    /// One that has the most rows: the last of those in order of key.
+    pub(crate) fn largest(&self) -> Option<&'a DataFile> {
+        let most = self.outlines().map(|it| it.rows).max()?;
+        self.keeping(|it| it.rows == most).in_order().pop()
+    }
+
+    /// Those that are wanted. Each is asked about once, in the order of [`Candidates::iter`].
+    pub(crate) fn keeping(&self, mut is_wanted: impl FnMut(&Outline) -> bool) -> Candidates<'a> {
+        let marks = self.marks.iter().filter_map(|(number, marks)| {
+            let outlines = self.sections[*number].outlines();
+            let is_kept = |place| marks.value(place) && is_wanted(&outlines[place]);
+            let marks = BooleanBuffer::collect_bool(marks.len(), is_kept);
+            (marks.count_set_bits() > 0).then_some((*number, marks))
+        });
+        Candidates { sections: self.sections, marks: marks.collect() }
+    }
+
+    /// The files in order of key, or in the order in which the table was [given](PinnedTable::only) them.
+    pub fn in_order(&self) -> Vec<&'a DataFile> {
+        let mut files = Vec::from_iter(self.iter().map(|(file, _)| file));
+        if self.marks.len() > 1 {
+            files.sort_by_key(|file| &file.key);
+        }
+        files
+    }
+}
