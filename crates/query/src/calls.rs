@@ -12,10 +12,11 @@ use tokio::io::{AsyncRead, AsyncWrite};
 use crate::distributed::swarm;
 use crate::engine::Engine;
 use crate::worker::{self, Handler, OWN_CALLS, Retirement, Worker, handler};
-use crate::{packer, pg_catalog, plan, planning, read_ahead, views, write};
+use crate::{optimised, packer, pg_catalog, plan, planning, read_ahead, views, write};
 
 fn handlers() -> Vec<Handler> {
     let mut handlers = vec![
+        handler::<optimised::OptimiseEarly>(),
         handler::<packer::Merge>(),
         handler::<pg_catalog::CheckSyntax>(),
         handler::<pg_catalog::Describe>(),

@@ -24,16 +24,17 @@ use apiary_table::{Memory, Prefetcher, Tables};
 use apiary_upkeep::partials::{Limits, Partials};
 use datafusion::execution::SessionState;
 use futures::channel::oneshot;
-use futures::future::{OptionFuture, Shared};
+use futures::future::{OptionFuture, Shared, try_join3};
 use futures::{FutureExt, StreamExt};
 
 use crate::distributed::swarm::{
     JobWatch, LongQuery, Quarantine, ShortAnswer, Spreading, Swarm, outlasted_if_gone,
 };
+use crate::optimised::Early;
 use crate::packer::{self, Packer};
 use crate::plan::{Anticipate, DiscardSummary, Planned};
 use crate::planning::Plan;
-use crate::read_ahead::read_ahead;
+use crate::read_ahead::{is_worth_planning_early, read_ahead};
 use crate::request::{Answer, Request};
 use crate::retry::{Attempt, Preparation};
 use crate::worker::{Client, Launcher, Permit, Session, Worker};
@@ -489,6 +490,10 @@ impl Engine {
             let likely =
                 BTreeSet::from_iter(source.needs.tables.keys().cloned().chain(behind_views));
             let anticipate = permit.call(Anticipate(likely.iter().cloned().collect())).shared();
+            let is_ordinary = doubts.is_some() && source.needs.is_of_the_present();
+            let early = (is_ordinary && is_worth_planning_early(request, &likely))
+                .then(|| Early::of(request, &likely, permit));
+            let early = Box::pin(OptionFuture::from(early)).map(Option::flatten).shared();
             let read_ahead = async {
                 let is_a_job =
                     self.swarm.as_ref().is_some_and(|it| it.spreading == Spreading::Always);
@@ -497,27 +502,33 @@ impl Engine {
                     && !has_job().await
                     && anticipate.clone().await.is_ok()
                 {
-                    Box::pin(read_ahead(&self.worker, &self.tables, request, &likely)).await.ok();
+                    let early = early.clone().await;
+                    Box::pin(read_ahead(&self.worker, &self.tables, request, &likely, early))
+                        .await
+                        .ok();
                 }
                 std::future::pending().await
             };
-            let (catalog, start_time) = tokio::select! {
+            let pinned = try_join3(Box::pin(pin_tables), anticipate.clone(), early.clone().map(Ok));
+            let ((catalog, start_time), (), early) = tokio::select! {
                 biased;
-                pinned = futures::future::try_join(Box::pin(pin_tables), anticipate.clone()) => pinned?.0,
+                pinned = pinned => pinned?,
                 never = read_ahead => never,
             };
             permit.write_out_views(&request.sql, &source, &catalog).await?;
             let session =
                 Session::with(&catalog, request.time_zone.clone(), permit.client()).await?;
-            Ok::<_, Error>((catalog, Session { start_time, ..session }))
+            Ok::<_, Error>((catalog, Session { start_time, ..session }, early))
         };
-        let (catalog, session) = request.account.time(|profile| &mut profile.ledger, pin).await?;
+        let (catalog, session, early) =
+            request.account.time(|profile| &mut profile.ledger, pin).await?;
         if has_job().await {
             return Err(Error::new(ErrorKind::Internal, "a query that has a job needs no plan"));
         }
         let plan = Plan {
             session,
             tree: source.tree,
+            early,
             without_summaries: request.without_summaries,
             keeping: self.keeping,
             search_above: self.search_above,

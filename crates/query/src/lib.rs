@@ -14,6 +14,7 @@
 mod calls;
 pub mod distributed;
 mod engine;
+mod optimised;
 mod packer;
 mod pg_catalog;
 mod plan;

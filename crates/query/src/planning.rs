@@ -12,6 +12,7 @@ use datafusion::sql::parser::Statement as Tree;
 use serde::{Deserialize, Serialize};
 
 use crate::distributed::by_shares;
+use crate::optimised::{Early, Optimised};
 use crate::plan::Planned;
 use crate::query::Query;
 use crate::worker::{Call, Context, Session};
@@ -20,6 +21,8 @@ use crate::worker::{Call, Context, Session};
 pub(crate) struct Plan {
     pub(crate) session: Session,
     pub(crate) tree: Held<Tree>,
+    /// What has been made of that tree already.
+    pub(crate) early: Option<Held<Early>>,
     pub(crate) without_summaries: bool,
     pub(crate) keeping: Keeping,
     pub(crate) search_above: SearchAbove,
@@ -40,12 +43,21 @@ impl Call for Plan {
         let mut state = self.session.open(&cx)?;
         state.config_mut().options_mut().extensions.insert(cx.rewrites());
         state.config_mut().set_extension(Arc::new(self.search_above));
+        let early = self.early.map(|it| it.get()?.within(&self.session, &mut state));
+        let early = early.transpose()?.flatten();
         let start_time = state.execution_props().query_execution_start_time;
         let partials = Arc::clone(&resources.partials);
         let keeper = Some(Keeper { partials, keeping: self.keeping, build: self.build });
         let env = resources.bucket.env().clone();
         let planning = Planning { state, env, packs, facts: Arc::default(), keeper };
-        let plan = cx.run(Query::plan(planning, self.tree.take()?, Arc::clone(&resources.packs)));
+        let (tree, packs) = (self.tree.take()?, Arc::clone(&resources.packs));
+        let plan = cx.run(async move {
+            let optimised = match early {
+                Some(optimised) => optimised,
+                None => Optimised::of(&planning.state, tree).await?,
+            };
+            Query::plan(planning, optimised, packs).await
+        });
         let mut query = account.time(|profile| &mut profile.plan, plan).await?;
         query.by_shares = by_shares::wherever_it_suits;
         let (columns, is_explain) = (Columns(Arc::clone(&query.schema)), query.is_explain());

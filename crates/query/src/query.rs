@@ -3,7 +3,6 @@
 use std::sync::Arc;
 
 use apiary_dialect::limits::{fitted_to_wide_rows, take_batches_that_fit, weighing_wide_rows};
-use apiary_dialect::passes;
 use apiary_dialect::time_zone::{Meaning, TimeZone, with_zones};
 use apiary_exec::error::Result;
 use apiary_exec::runtime::batches::{conform, without_views};
@@ -16,7 +15,6 @@ use apiary_planner::optimizer::summaries::Report;
 use apiary_planner::optimizer::{
     Planning, Refined, bulk, explain, fusion, interval_join, low_memory,
 };
-use apiary_planner::sql;
 use apiary_planner::summary::FoldedTables;
 use apiary_planner::summary::packs::Packs;
 use arrow::array::{ArrayRef, AsArray, RecordBatch};
@@ -24,11 +22,11 @@ use arrow::datatypes::{DataType, SchemaRef};
 use datafusion::execution::TaskContext;
 use datafusion::logical_expr::LogicalPlan;
 use datafusion::physical_plan::{ExecutionPlan, execute_stream};
-use datafusion::sql::parser::Statement as Tree;
 use futures::Stream;
 use futures::future::OptionFuture;
 use parking_lot::Mutex;
 
+use crate::optimised::Optimised;
 use crate::wide_windows::may_lack_memory_late;
 
 /// How many rows of a rollup a partial aggregate reads before deciding whether it is worth doing.
@@ -70,15 +68,11 @@ pub(crate) struct Query {
 }
 
 impl Query {
-    /// Plans a query, or the source of an `INSERT` in the columns of its table.
-    pub(crate) async fn plan(planning: Planning, tree: Tree, packs: Arc<Packs>) -> Result<Query> {
-        let (logical, meanings) = passes::plan_with_meanings(&planning.state, tree).await?;
-        let logical = match logical {
-            LogicalPlan::Dml(insert) => Arc::unwrap_or_clone(insert.input),
-            plan => plan,
-        };
-        sql::check_expansion(&logical)?;
-        let logical = planning.state.optimize(&logical)?;
+    pub(crate) async fn plan(
+        planning: Planning,
+        Optimised { logical, meanings }: Optimised,
+        packs: Arc<Packs>,
+    ) -> Result<Query> {
         let folded = match &planning.packs {
             Some(indexes) => FoldedTables::of(&logical, indexes, &packs).await?,
             None => None,
@@ -228,19 +222,18 @@ impl Query {
         }
     }
 
-    pub(crate) async fn until_files_are_open(&self) {
-        let physical = self.physical.lock().clone();
-        OptionFuture::from(physical.and_then(|plan| self.planning.open_ahead(&plan))).await;
-    }
-
-    /// Fetches pages of its open files, if it reads summaries. A scan of raw rows may end early or go to the swarm.
+    /// Opens its files if it is light, and fetches some of their pages if it reads summaries. A scan of raw rows may
+    /// end early or go to the swarm.
     pub(crate) async fn fetch_ahead(self) -> Result<()> {
-        let Some(plan) = self.physical.into_inner().filter(|_| self.summaries.beat_a_swarm())
-        else {
-            return Ok(());
-        };
-        let (plan, context) = (fusion::with_filters_folded(plan)?, self.planning.state.task_ctx());
-        Ok(apiary_exec::scan::fetch_ahead(&plan, &context).await?)
+        let Some(plan) = self.physical.into_inner() else { return Ok(()) };
+        let opening = self.planning.open_ahead(&plan);
+        if self.summaries.beat_a_swarm() {
+            let (plan, context) =
+                (fusion::with_filters_folded(plan)?, self.planning.state.task_ctx());
+            apiary_exec::scan::fetch_ahead(&plan, &context, opening.is_some()).await?;
+        }
+        OptionFuture::from(opening).await;
+        Ok(())
     }
 
     /// `physical`, which is this query's plan, or one that holds fewer of its rows at once.

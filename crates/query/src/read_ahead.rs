@@ -2,11 +2,8 @@
 //!
 //! One round trip before a node finds the head, it already has a state of each table that is a few
 //! versions old, with nearly the same files. So on a distant store the query is first planned
-//! against those states, and the files of that plan are opened. The plan is thrown away: this only
-//! warms the cache, and any of it may fail.
-//!
-//! A node that has been idle needs one or two round trips to come by such a state. But the large files in the
-//! state that it last read are nearly all still there. So it plans against that at once too, and fetches their pages.
+//! against those states, and the files and the first pages of that plan are fetched. The plan is thrown away: this only
+//! warms the cache, and any of it may fail. It shares its [first half](crate::optimised) with the real one.
 //!
 //! Planning runs the small parts of a query one after another, and only then comes to the large table. So the files
 //! that [nearly any plan has](surely_read) are opened without waiting for it.
@@ -19,28 +16,31 @@ use apiary_exec::runtime::rewrites::Rewrites;
 use apiary_exec::runtime::{Account, Traffic};
 use apiary_exec::scan::ScanFile;
 use apiary_exec::wire::Held;
-use apiary_planner::catalog::LargeFilesOnly;
 use apiary_planner::optimizer::Planning;
-use apiary_planner::sql::{self, Statement, Views};
 use apiary_planner::summary::packs::latest_rows_of;
 use apiary_table::{Checksums, Snapshot, TableName, Tables};
-use futures::FutureExt;
-use futures::future::{OptionFuture, join_all, try_join_all};
+use futures::future::{join_all, try_join_all};
 use serde::{Deserialize, Serialize};
 
+use crate::optimised::{Early, Optimised};
 use crate::query::Query;
 use crate::request::Request;
 use crate::worker::{Call, Client, Context, Session, Worker};
 
 /// A longer statement may take more than a round trip to plan.
 const LONGEST_SQL_BYTES: usize = 4 << 10;
-/// A worker with more statements than this has no processor to spare. A dashboard's panels count three times each.
+/// A worker with more statements than this has no processor to spare. A dashboard's panels count twice each.
 const MOST_RUNNING_PER_THREAD: usize = 4;
 /// A table within both of these is fetched whole in the time of one request.
 const SMALL_TABLE_FILES: usize = 8;
 const SMALL_TABLE_BYTES: u64 = 256 << 10;
 /// Compaction leaves fewer new files than this without summaries, unless it is behind.
 const MOST_NEW_FOOTERS: usize = 8;
+
+/// Whether `request`, which reads the tables with these `names`, is to be planned before its versions are known.
+pub(crate) fn is_worth_planning_early(request: &Request, names: &BTreeSet<TableName>) -> bool {
+    request.sql.len() <= LONGEST_SQL_BYTES && !request.without_summaries && !names.is_empty()
+}
 
 /// Reads ahead for `request`, while somebody else reads the ledgers of the tables with these `names`. Dropping
 /// this stops the planning, and leaves the reads that are under way for the query to take over.
@@ -49,49 +49,38 @@ pub(crate) async fn read_ahead(
     tables: &Tables,
     request: &Request,
     names: &BTreeSet<TableName>,
+    early: Option<Held<Early>>,
 ) -> Result<()> {
-    let is_suitable = request.sql.len() <= LONGEST_SQL_BYTES && !request.without_summaries;
-    if tables.member().bucket().is_near() || names.is_empty() || !is_suitable {
+    if tables.member().bucket().is_near() || !is_worth_planning_early(request, names) {
         return Ok(());
     }
-    let is_behind =
-        names.iter().any(|it| tables.until_recent_snapshot(it).now_or_never().is_none());
-    let old: Option<Vec<_>> = names.iter().map(|name| tables.known_snapshot(name)).collect();
-    let of_old = old.filter(|_| is_behind).map(|old| plan_against(worker, request, old, true));
-    let of_recent = async {
-        let recent = names.iter().map(|name| tables.until_recent_snapshot(name));
-        plan_against(worker, request, try_join_all(Vec::from_iter(recent)).await?, false).await
-    };
-    tokio::join!(OptionFuture::from(of_old), of_recent).1
+    let recent = names.iter().map(|name| tables.until_recent_snapshot(name));
+    plan_against(worker, request, &try_join_all(Vec::from_iter(recent)).await?, early).await
 }
 
 async fn plan_against(
     worker: &Worker,
     request: &Request,
-    snapshots: Vec<Snapshot>,
-    are_old: bool,
+    snapshots: &[Snapshot],
+    early: Option<Held<Early>>,
 ) -> Result<()> {
     let client = Client::new(worker.clone(), Account::of(request.account.user().clone()));
-    let session = Session::of_snapshots(&snapshots, request.time_zone.clone(), &client).await?;
-    let names = Vec::from_iter(snapshots.iter().map(|it| it.name().to_string()));
-    let views = sql::views_among(names.iter().zip(&snapshots));
-    client.call(ReadAhead { session, sql: request.sql.clone(), views, are_old }).await
+    let session = Session::of_snapshots(snapshots, request.time_zone.clone(), &client).await?;
+    client.call(ReadAhead { session, sql: request.sql.clone(), early }).await
 }
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct ReadAhead {
     session: Session,
     sql: String,
-    views: Views,
-    /// Whether the snapshots are so old that their small files have been merged.
-    are_old: bool,
+    early: Option<Held<Early>>,
 }
 
 impl Call for ReadAhead {
     type Reply = ();
 
     async fn run(self, cx: Context) -> Result<()> {
-        let (ReadAhead { session, sql, views, are_old }, resources) = (self, cx.resources());
+        let (ReadAhead { session, sql, early }, resources) = (self, cx.resources());
         let (load, threads) = (resources.load(), resources.runner.compute.threads());
         if load.queued > 0 || load.running > MOST_RUNNING_PER_THREAD * threads {
             return Ok(());
@@ -102,40 +91,36 @@ impl Call for ReadAhead {
         let permit = resources.runner.admit_at_once(cx.account());
         let mut state = session.open_within(&cx, &permit)?;
         state.config_mut().options_mut().extensions.insert(Rewrites::default());
-        if are_old {
-            state.config_mut().set_extension(Arc::new(LargeFilesOnly));
-        }
+        let early = early.map(|it| it.get()?.within(&session, &mut state)).transpose()?.flatten();
         let env = resources.bucket.env().clone();
         let planning = Planning { state, env, packs, facts: Arc::default(), keeper: None };
-        let packs = Arc::clone(&resources.packs);
+        let (packs, tables) = (Arc::clone(&resources.packs), session.tables.by_name()?);
         let open_files = async move {
-            if let Statement::Query(source) = sql::parse_with(&sql, &views)? {
-                let query = Query::plan(planning, source.tree.take()?, packs).await?;
-                query.until_files_are_open().await;
-                if are_old {
-                    query.fetch_ahead().await?;
-                }
-            }
-            Ok(())
+            let optimised = match early {
+                None => Optimised::of_sql(&planning.state, &sql, &tables).await?,
+                early => early,
+            };
+            let Some(optimised) = optimised else { return Ok(()) };
+            Query::plan(planning, optimised, packs).await?.fetch_ahead().await
         };
         let reader = Arc::clone(&resources.reader);
         // The plan of one table comes to its files at once, and knows better which they are.
         let joined = snapshots.iter().filter(|_| snapshots.len() > 1);
-        let files = Vec::from_iter(joined.flat_map(|it| surely_read(it, are_old)));
+        let files = Vec::from_iter(joined.flat_map(|it| surely_read(it)));
         let footers = async move { join_all(files.iter().map(|file| reader.footer(file))).await };
         permit.run(async move { tokio::join!(biased; footers, open_files).1 }).await
     }
 }
 
-/// The files of a small table. Of another that `is_old` none, and otherwise the newest that have no summaries and
+/// The files of a small table. Of another, the newest that have no summaries and
 /// whose pages can be asked for only once their footers have come.
-fn surely_read(snapshot: &Snapshot, is_old: bool) -> Vec<ScanFile> {
+fn surely_read(snapshot: &Snapshot) -> Vec<ScanFile> {
     if snapshot.files().len() <= SMALL_TABLE_FILES && snapshot.size_bytes() <= SMALL_TABLE_BYTES {
         return snapshot.files().map(|file| ScanFile::from(&**file)).collect();
     }
-    let paged = snapshot.newest_files().filter(|file| {
-        !is_old && file.size_bytes > Checksums::READ_WHOLE_BYTES && file.summaries().is_none()
-    });
+    let paged = snapshot
+        .newest_files()
+        .filter(|file| file.size_bytes > Checksums::READ_WHOLE_BYTES && file.summaries().is_none());
     paged.take(MOST_NEW_FOOTERS).map(|file| ScanFile::from(&**file)).collect()
 }
 
@@ -228,15 +213,15 @@ mod tests {
     }
 
     #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-    async fn an_old_snapshot_brings_the_pages_of_large_files_and_leaves_the_small_ones() {
+    async fn an_early_plan_leaves_the_query_nothing_to_fetch() {
         let (store, snapshot) = table(1, 400_000).await;
         let sql = "SELECT count(x), sum(x) FROM t WHERE s % 2 = 0";
         let (count, misses) = count_and_misses(&start(&store), sql).await;
         assert!(count == 200_001 && misses > 2, "{count} rows, {misses} misses");
 
         let engine = start(&store);
-        plan_against(&engine.worker, &request(sql), vec![snapshot], true).await.unwrap();
-        assert_eq!(count_and_misses(&engine, sql).await, (200_001, 1));
+        plan_against(&engine.worker, &request(sql), &[snapshot], None).await.unwrap();
+        assert_eq!(count_and_misses(&engine, sql).await, (200_001, 0));
     }
 
     #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -286,13 +286,6 @@ impl Tables {
         of_job.max(read.unwrap_or(0))
     }
 
-    /// The table as it was last read, unless its files may have been collected since. That costs no request, and no
-    /// answer may rest on it.
-    pub fn known_snapshot(&self, name: &TableName) -> Option<Snapshot> {
-        let table = self.0.known.lock().open.get(name).cloned();
-        Snapshot::new(table?.ledger.known_state()?).ok()
-    }
-
     /// [`Tables::snapshot`] a round trip sooner, for a reader that can start work while its [`SnapshotCheck`] is settled.
     /// It is [partial](Tables::partial_snapshot).
     pub async fn likely_snapshot(&self, name: &TableName) -> Result<(Snapshot, SnapshotCheck)> {

@@ -20,8 +20,9 @@ use super::{Piece, Reader, ScanExec, ScanFile};
 /// A plan that needs more than this opens its files as it comes to them.
 const MOST_FILES: usize = 256;
 const MOST_BYTES: u64 = 8 << 20;
-/// The ledger's reads share the link with the pages that are fetched ahead. This is half a second of a rural one.
-const MOST_PAGE_BYTES: u64 = 6 << 20;
+/// The ledger's reads share the link with the pages that are fetched ahead. A rural one carries this in about the
+/// round trip by which they are early.
+const MOST_PAGE_BYTES: u64 = 2 << 20;
 
 /// Starts to open the files that `plan` scans, unless they are many. That goes on for as long as the task
 /// is kept. A file that cannot be read is left for its scan to find.
@@ -50,15 +51,20 @@ pub fn open_ahead(plan: &Arc<dyn ExecutionPlan>, reader: Arc<Reader>) -> Option<
     })
 }
 
-/// Brings some of what the scans of `plan` will decode into the cache, from those of their files that are open.
-/// Whatever fails is left for the scans to find.
-pub async fn fetch_ahead(plan: &Arc<dyn ExecutionPlan>, context: &TaskContext) -> Result<()> {
+/// Brings some of what the scans of `plan` will decode into the cache, from those of their files that are open, or from all
+/// if the others `are_being_opened`. Whatever fails is left for the scans to find.
+pub async fn fetch_ahead(
+    plan: &Arc<dyn ExecutionPlan>,
+    context: &TaskContext,
+    are_being_opened: bool,
+) -> Result<()> {
     let (mut operators, mut files, so_far) = (vec![plan], Vec::new(), &AtomicU64::new(0));
     while let Some(operator) = operators.pop() {
         operators.extend(operator.children());
         let Some(scan) = operator.downcast_ref::<ScanExec>() else { continue };
         let partition = Partition::new(scan, 0, context, Box::new(|_, _| {}))?;
-        let open = scan.files().iter().filter(|file| partition.reader.is_open(file));
+        let open =
+            scan.files().iter().filter(|it| are_being_opened || partition.reader.is_open(it));
         files.extend(open.map(|file| (Arc::clone(&partition), Piece::whole(file))));
     }
     let fetches = files.into_iter().take(MOST_FILES).map(|(partition, piece)| async move {

@@ -22,10 +22,11 @@ use async_trait::async_trait;
 use chrono::{DateTime, Utc};
 use datafusion::catalog::{Session, TableProvider};
 use datafusion::common::internal_err;
-use datafusion::datasource::DefaultTableSource;
+use datafusion::common::tree_node::{Transformed, TransformedResult};
 use datafusion::datasource::physical_plan::parquet::transform_schema_to_view;
+use datafusion::datasource::{DefaultTableSource, provider_as_source};
 use datafusion::logical_expr::{
-    Expr, TableProviderFilterPushDown, TableScan, TableSource, TableType,
+    Expr, LogicalPlan, TableProviderFilterPushDown, TableScan, TableSource, TableType,
 };
 use datafusion::physical_expr::PhysicalExpr;
 use datafusion::physical_optimizer::pruning::{PruningPredicate, PruningPredicateBuilder};
@@ -268,13 +269,25 @@ fn placed(error: apiary_table::Error, Place(at): Place) -> Error {
     }
 }
 
-/// A session with this extension passes over the small files of large tables, which compaction soon replaces. Its
-/// answers are wrong, so it is only for warming the caches from an old snapshot.
-#[derive(Debug)]
-pub struct LargeFilesOnly;
-
-impl LargeFilesOnly {
-    const LEAST_ROWS: u64 = 250_000;
+/// `plan` with other `tables`. Each takes the place of those for whose snapshots `key_of` gives its key.
+pub fn with_other_tables<K: Ord>(
+    plan: &LogicalPlan,
+    tables: impl Iterator<Item = (K, PinnedTable)>,
+    key_of: fn(&Snapshot) -> K,
+) -> Result<LogicalPlan> {
+    let sources =
+        BTreeMap::from_iter(tables.map(|(key, it)| (key, provider_as_source(Arc::new(it)))));
+    let replace = |node| match node {
+        LogicalPlan::TableScan(scan)
+            if let Some(table) = PinnedTable::of(&scan)
+                && let Some(source) = sources.get(&key_of(&table.snapshot)) =>
+        {
+            let source = Arc::clone(source);
+            Ok(Transformed::yes(LogicalPlan::TableScan(TableScan { source, ..scan })))
+        }
+        other => Ok(Transformed::no(other)),
+    };
+    Ok(plan.clone().transform_up_with_subqueries(replace).data()?)
 }
 
 #[derive(Debug, Clone)]
@@ -334,19 +347,6 @@ impl PinnedTable {
         let subset = Inventory::of(self.snapshot.section_of(files.iter().map(file).collect()));
         let (subset, portions) = (Some(Arc::new(subset)), Some(Arc::new(portions)));
         PinnedTable { subset, portions, ..self.clone() }
-    }
-
-    /// Those of the [files for](PinnedTable::files_for) `filter` that `session` reads.
-    pub(crate) fn files_in(
-        &self,
-        session: &dyn Session,
-        filter: Option<&Arc<dyn PhysicalExpr>>,
-    ) -> Candidates<'_> {
-        let (files, least_rows) = (self.files_for(filter), LargeFilesOnly::LEAST_ROWS);
-        match session.config().get_extension::<LargeFilesOnly>() {
-            Some(_) if self.rows() >= least_rows => files.keeping(|file| file.rows >= least_rows),
-            _ => files,
-        }
     }
 
     fn pruner(&self, filter: &Arc<dyn PhysicalExpr>) -> Option<PruningPredicate> {
@@ -428,7 +428,7 @@ impl TableProvider for PinnedTable {
             return internal_err!("the view {} was not written out", self.snapshot.name());
         }
         let filter = scan::predicate(session, self.schema(), filters)?;
-        let candidates = self.files_in(session, filter.as_ref());
+        let candidates = self.files_for(filter.as_ref());
         let files = candidates.in_order();
         let (table, portions) =
             (self.snapshot.definition(), self.portions_for(filter.as_ref(), &files));

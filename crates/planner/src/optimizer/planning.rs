@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use apiary_bucket::Env;
 use apiary_exec::error::{Error, ErrorKind, UnreadableFile, cause, root_of};
-use apiary_exec::runtime::Class;
 use apiary_exec::runtime::batches::{conform, without_views};
+use apiary_exec::runtime::{Class, cancel};
 use apiary_exec::scan;
 use arrow::array::RecordBatch;
 use arrow::compute::concat_batches;
@@ -102,6 +102,8 @@ impl Planning {
     }
 
     pub async fn physical(&self, plan: &LogicalPlan) -> Result<Arc<dyn ExecutionPlan>> {
+        // No step of planning yields, and an early plan is often dropped half way.
+        cancel::check()?;
         self.state.query_planner().create_physical_plan(plan, &self.state).await
     }
 

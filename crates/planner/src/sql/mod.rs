@@ -201,6 +201,13 @@ pub struct Needs {
     pub transaction: Option<Transaction>,
 }
 
+impl Needs {
+    /// Whether they are of nothing but the present rows of the tables that are named.
+    pub fn is_of_the_present(&self) -> bool {
+        self.past.is_empty() && !self.information_schema && self.system.is_empty()
+    }
+}
+
 /// A table's name, and where it stands in the text.
 #[derive(Debug, Clone)]
 struct Mention {

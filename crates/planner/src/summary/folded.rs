@@ -9,13 +9,11 @@ use std::sync::Arc;
 
 use apiary_exec::error::Result;
 use apiary_table::{Fold, Snapshot, TableName, Version};
-use datafusion::common::tree_node::{Transformed, TransformedResult};
-use datafusion::datasource::provider_as_source;
-use datafusion::logical_expr::{LogicalPlan, TableScan};
+use datafusion::logical_expr::LogicalPlan;
 use futures::future::try_join_all;
 
 use super::packs::{Indexes, Pack, Packs};
-use crate::catalog::{Missed, PinnedTable, scans_of};
+use crate::catalog::{Missed, PinnedTable, scans_of, with_other_tables};
 
 /// A query that has rows in no more closed packs than this has them opened at once.
 const FEW_PACKS: usize = 2;
@@ -90,23 +88,13 @@ impl FoldedTables {
     }
 
     fn reading(&self, plan: &LogicalPlan, view: fn(&Table) -> &Snapshot) -> Result<LogicalPlan> {
-        let sources = self.tables.iter().map(|(id, table)| {
-            let table =
-                PinnedTable::noting_stand_ins(view(table).clone(), Arc::clone(&self.missed));
-            (id, provider_as_source(Arc::new(table)))
+        let tables = self.tables.iter().map(|(id, table)| {
+            (
+                id.clone(),
+                PinnedTable::noting_stand_ins(view(table).clone(), Arc::clone(&self.missed)),
+            )
         });
-        let sources = BTreeMap::from_iter(sources);
-        let replace = |node| match node {
-            LogicalPlan::TableScan(scan)
-                if let Some(table) = PinnedTable::of(&scan)
-                    && let Some(source) = sources.get(&id_of(&table.snapshot)) =>
-            {
-                let source = Arc::clone(source);
-                Ok(Transformed::yes(LogicalPlan::TableScan(TableScan { source, ..scan })))
-            }
-            other => Ok(Transformed::no(other)),
-        };
-        Ok(plan.clone().transform_up_with_subqueries(replace).data()?)
+        with_other_tables(plan, tables, id_of)
     }
 
     /// The stand-ins that plans would have read since the last call. Any such plan is of no use.

@@ -41,6 +41,7 @@ use serde::{Deserialize, Serialize};
 use self::parameters::Types;
 use self::tables::Database;
 use crate::engine::Engine;
+use crate::optimised::Optimised;
 use crate::query::Query;
 use crate::request::Answer;
 use crate::worker::{Call, Client, Context, Permit, Piece, Session};
@@ -374,8 +375,12 @@ impl Call for Inspect {
         let (tree, _) = parts.remove(0);
         let env = resources.bucket.env().clone();
         let planning = Planning { state, env, packs: None, facts: Arc::default(), keeper: None };
-        let query =
-            Arc::new(cx.run(Query::plan(planning, tree, Arc::clone(&resources.packs))).await?);
+        let packs = Arc::clone(&resources.packs);
+        let plan = async move {
+            let optimised = Optimised::of(&planning.state, tree).await?;
+            Query::plan(planning, optimised, packs).await
+        };
+        let query = Arc::new(cx.run(plan).await?);
         let rows = query.start(&resources.runner, cx.take_permit()?).await?;
         Ok((Columns(Arc::clone(&query.schema)), Piece::first(rows, &cx).await?))
     }

@@ -52,6 +52,13 @@ impl Copies {
 }
 
 impl Client {
+    /// The last copy that the worker was given of any version of `table`.
+    pub(super) async fn last_copy_of(&self, table: &TableName) -> Option<Held<Snapshot>> {
+        let link = self.worker().link().await.ok()?;
+        let last_sent = Arc::clone(&link.snapshots.0.lock().iter().find(|it| it.0 == *table)?.2);
+        last_sent.lock().await.as_ref().map(|(_, theirs)| theirs.clone())
+    }
+
     /// The worker's copy of `snapshot`.
     pub(crate) async fn copy_of(&self, snapshot: &Snapshot) -> Result<Held<Snapshot>> {
         let last_sent = self.worker().link().await?.snapshots.last_sent(snapshot);

@@ -135,7 +135,7 @@ impl<'a> Coverer<'a> {
         cover_unit: impl for<'u> Fn(&mut Coverer<'u>, &Unit<'u>),
     ) -> Result<Cover<BTreeMap<Form, Reads>>> {
         let (snapshot, filter) = (&trace.table.snapshot, trace.predicate(planner.session)?);
-        let files = trace.table.files_in(planner.session, filter.as_ref());
+        let files = trace.table.files_for(filter.as_ref());
         let index = planner.packs.get(snapshot.name());
         let places = index.map(|index| Places::of(index, planner.session)).unwrap_or_default();
         let packs = index.map_or(&[][..], |index| &index.0);

@@ -254,7 +254,7 @@ impl Trace {
 
     /// The files that the scan would read.
     pub(super) fn files(&self, session: &SessionState) -> Result<Candidates<'_>> {
-        Ok(self.table.files_in(session, self.predicate(session)?.as_ref()))
+        Ok(self.table.files_for(self.predicate(session)?.as_ref()))
     }
 
     /// What the scan would prune by.

@@ -37,6 +37,7 @@ mod windows;
 
 use std::cell::{Cell, RefCell};
 
+use apiary_exec::runtime::cancel;
 use arrow::datatypes::DataType;
 use datafusion::catalog::TableProvider;
 use datafusion::common::tree_node::{Transformed, TransformedResult};
@@ -115,6 +116,7 @@ impl Draft {
     }
 
     fn finish(self, session: &SessionState) -> Result<LogicalPlan> {
+        cancel::check()?;
         let refresh = |node: LogicalPlan| node.recompute_schema().map(Transformed::yes);
         let plan = self.plan.data.transform_up_with_subqueries(refresh).data()?;
         apiary_dialect::session::optimize_again(session, plan)
@@ -133,6 +135,7 @@ impl<'a> Planner<'a> {
     }
 
     fn draft(self, plan: LogicalPlan) -> Result<Draft> {
+        cancel::check()?;
         let mut report = Report::default();
         let bounded = plan.transform_up_with_subqueries(|node| bounds::add(&self, node))?;
         let plan = bounded.transform_data(|plan| self.rewrite_all(plan, &mut report))?;
