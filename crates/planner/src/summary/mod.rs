@@ -274,6 +274,8 @@ impl Manifest {
     }
 }
 
+pub(crate) const NOT_SUMMARISED: &str = "new or small, so not summarised";
+
 /// A data file that has summaries, or a pack.
 pub struct Summarised<'a> {
     pub manifest: Cow<'a, Manifest>,
@@ -294,7 +296,7 @@ impl<'a> Summarised<'a> {
         let manifest =
             manifest.filter(|it| table.options.time_column.as_ref() == Some(&it.time_column));
         Ok(Summarised {
-            manifest: Cow::Owned(manifest.ok_or("new or small, so not summarised")?),
+            manifest: Cow::Owned(manifest.ok_or(NOT_SUMMARISED)?),
             span: skipping::span(table, file).ok_or("its span of time is unknown")?,
             owner: Owner::File(file),
         })

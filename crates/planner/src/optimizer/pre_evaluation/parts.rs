@@ -26,6 +26,8 @@ const SHORT_LIST_ROWS: u64 = 64;
 /// A side that itself reads a large table must read this many times fewer rows than the other, which
 /// bounds what is lost if it turns out to have too many.
 const LEAST_SAVING: u64 = 3;
+/// A scan of more files is heavy work however little of each it reads, and is taken to read all.
+const MOST_FILES_WEIGHED: usize = 2_048;
 
 /// When parts are run.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -127,6 +129,14 @@ async fn rows_read(planning: &Planning, plan: &LogicalPlan) -> Result<u64> {
     let mut rows = 0;
     for scan in scans_in(plan) {
         let filters = unnormalize_cols(scan.filters.iter().cloned());
+        if let Some(table) = PinnedTable::of(scan).filter(|_| scan.fetch.is_none())
+            && let filter = scan::predicate(&planning.state, scan.source.schema(), &filters)?
+            && let files = table.files_for(filter.as_ref())
+            && files.count() > MOST_FILES_WEIGHED
+        {
+            rows += files.rows();
+            continue;
+        }
         let (table, columns) = (source_as_provider(&scan.source)?, scan.projection.as_ref());
         rows +=
             scan::expected_rows(&table.scan(&planning.state, columns, &filters, scan.fetch).await?);

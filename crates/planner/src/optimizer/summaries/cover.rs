@@ -4,13 +4,16 @@
 //! it is offered, and offers the ragged ones to the next rung: from a pack to its members, from a
 //! coarse rollup or histogram to a finer one, and at last to the raw rows. Each instant of each file is taken by
 //! exactly one rung, so each row is counted exactly once. Costs only choose among ladders.
+//!
+//! The rewrites try many covers that come to nothing, and reading the description of every file would take seconds. So
+//! if the files are many, a [sample](Units::sample) is tried first. If none of that has a summary to offer, no file is asked.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use apiary_exec::runtime::rewrites::{Rewrite, Rewrites};
 use apiary_exec::scan::{Portions, ScanFile, Stretches, WantedValues, skipping};
-use apiary_table::{DataFile, Snapshot};
+use apiary_table::{DataFile, Outline, Snapshot};
 use arrow::datatypes::Field;
 use datafusion::common::Result;
 
@@ -20,12 +23,12 @@ use super::needs::Needs;
 use super::probe::Prober;
 use super::readings::Chooser;
 use super::report::Tally;
-use super::units::{Unit, Units};
+use super::units::{Sampled, Unit, Units};
 use super::{Planner, Report};
 use crate::summary::file_set::Hints;
 use crate::summary::packs::Places;
 use crate::summary::state::State;
-use crate::summary::{Granularity, Rollup, Summarised};
+use crate::summary::{Granularity, NOT_SUMMARISED, Rollup, Summarised};
 
 /// Costs are in raw rows. Merging a cell is worth a few, and one more object many.
 const CELL_COST: u64 = 2;
@@ -39,7 +42,9 @@ const CELLS_PER_OBJECT: f64 = 10_000.0;
 /// A series column is taken to have this many values, so a filter that names one leaves this share of the cells.
 const VALUES_PER_SERIES_COLUMN: f64 = 64.0;
 
-/// Which summaries and files are read.
+const TOO_COARSE: &str = "it has no rollup fine enough";
+
+/// Which summaries and files are read. If no summary is, `raw` may lack files, and the scan must be left as it was.
 pub(super) struct Cover<S = Reads> {
     pub(super) summaries: S,
     pub(super) raw: Reads,
@@ -60,6 +65,12 @@ struct Offer {
     left_by: Option<Granularity>,
 }
 
+impl Offer {
+    fn everything() -> Offer {
+        Offer { times: Stretches::ALL_TIME.into(), left_by: None }
+    }
+}
+
 /// A rollup or a histogram, and how it is to be read.
 type Rung = (Rollup, Form);
 
@@ -78,9 +89,19 @@ pub(super) struct Coverer<'a> {
     /// The range that the query's filters allow. It bears only on costs.
     asked: Range<i64>,
     wanted_values: WantedValues,
+    /// Why no file's own summaries are to be considered, if the sample has shown that.
+    why_no_file: Option<String>,
     summaries: BTreeMap<Form, Reads>,
     raw: Reads,
     tally: Tally,
+}
+
+/// Which kind of summary is wanted.
+#[derive(Clone, Copy)]
+enum Way<'a> {
+    Rollups(&'a Chooser<'a>),
+    /// With whether the readings that the query looks at may go by their bands, and so need not be dimensions.
+    Latest(&'a dyn Fn(&[&String]) -> bool),
 }
 
 impl<'a> Coverer<'a> {
@@ -91,7 +112,6 @@ impl<'a> Coverer<'a> {
         needs: &'a Needs,
         states: &BTreeSet<State>,
     ) -> Result<Cover<BTreeMap<Form, Reads>>> {
-        let everything = Offer { times: Stretches::ALL_TIME.into(), left_by: None };
         let snapshot = &trace.table.snapshot;
         let may_use_histograms =
             Rewrites::of(planner.session.config_options()).allows(Rewrite::Histograms);
@@ -103,9 +123,7 @@ impl<'a> Coverer<'a> {
             states,
             may_use_histograms,
         };
-        Coverer::cover(planner, trace, needs, |this, unit| {
-            this.roll_up(unit, &chooser, &everything)
-        })
+        Coverer::cover(planner, trace, needs, Way::Rollups(&chooser))
     }
 
     /// Covers the files of `trace` with their latest rows. The readings that the query looks at need not be
@@ -117,9 +135,7 @@ impl<'a> Coverer<'a> {
         may_go_by_bands: &dyn Fn(&[&String]) -> bool,
     ) -> Result<Cover> {
         let Cover { mut summaries, raw, report } =
-            Coverer::cover(planner, trace, needs, |this, unit| {
-                this.take_latest(unit, may_go_by_bands)
-            })?;
+            Coverer::cover(planner, trace, needs, Way::Latest(may_go_by_bands))?;
         let summaries = summaries.remove(&Form::PLAIN);
         Ok(Cover {
             summaries: summaries.unwrap_or(Reads::nothing(needs.time_field())),
@@ -132,7 +148,7 @@ impl<'a> Coverer<'a> {
         planner: &Planner,
         trace: &Trace,
         needs: &Needs,
-        cover_unit: impl for<'u> Fn(&mut Coverer<'u>, &Unit<'u>),
+        way: Way,
     ) -> Result<Cover<BTreeMap<Form, Reads>>> {
         let (snapshot, filter) = (&trace.table.snapshot, trace.predicate(planner.session)?);
         let files = trace.table.files_for(filter.as_ref());
@@ -148,27 +164,95 @@ impl<'a> Coverer<'a> {
             prober: Prober::new(planner.session, needs)?,
             asked,
             wanted_values: WantedValues::of(filter.as_ref()),
+            why_no_file: None,
             summaries: BTreeMap::new(),
             raw: Reads::nothing(needs.time_field()),
             tally: Tally::of(files.rows()),
         };
-        units.tops().iter().for_each(|unit| cover_unit(&mut this, unit));
+        let (tops, sample) = (units.tops(), Units::sample(&files));
+        let refusals = sample.iter().map(|&(file, it)| this.refusal(&Unit::File(file, it), way));
+        this.why_no_file = refusals.collect::<Option<Vec<_>>>().and_then(|mut all| all.pop());
+        match this.why_no_file.clone().filter(|_| !this.may_use_a_pack(&tops, &sample, way)) {
+            Some(why) => {
+                for (is_summarised, why) in [(true, &*why), (false, NOT_SUMMARISED)] {
+                    let files = files.keeping(|it| it.is_summarised == is_summarised);
+                    this.tally.raw(why, files.count(), files.rows());
+                }
+            }
+            None => tops.iter().for_each(|unit| match way {
+                Way::Rollups(chooser) => this.roll_up(unit, chooser, &Offer::everything()),
+                Way::Latest(may_go_by_bands) => this.take_latest(unit, may_go_by_bands),
+            }),
+        }
         let Coverer { summaries, raw, tally, .. } = this;
         Ok(Cover { summaries, raw, report: tally.report(snapshot.name()) })
     }
 
-    fn take_latest(&mut self, unit: &Unit<'a>, may_go_by_bands: &dyn Fn(&[&String]) -> bool) {
-        let latest_of = |source: &Summarised| -> Result<Vec<ScanFile>, String> {
-            self.check_columns(source, may_go_by_bands)?;
-            let latest = source.manifest.latest.ok_or("its latest rows were not kept")?;
-            let is_clean = self.prober.is_clean(&source.span);
-            is_clean
-                .then(|| source.scan(latest, &self.wanted_values))
-                .ok_or("the query divides its span of time".into())
+    /// Why the summaries of `unit` can stand for none of its rows, whatever they cost. `None` if they may.
+    fn refusal(&self, unit: &Unit, way: Way) -> Option<String> {
+        let of_source = |source: &Summarised| match way {
+            Way::Latest(may_go_by_bands) => self.latest_of(source, may_go_by_bands).map(drop),
+            Way::Rollups(chooser) => {
+                let takes_some = |(rollup, _): &Rung| {
+                    let rest = self.ragged(source, *rollup, &Offer::everything());
+                    let all = Stretches::from(source.span.clone());
+                    rest.is_some_and(|rest| !all.without(&rest.times).is_empty())
+                };
+                let is_any_use = rungs(chooser, source)?.iter().any(takes_some);
+                is_any_use.then_some(()).ok_or(TOO_COARSE.to_owned())
+            }
         };
+        match unit {
+            Unit::File(file, outline) => {
+                self.summaries_of(file, outline).and_then(|it| of_source(&it)).err()
+            }
+            Unit::Pack(pack, _) => of_source(pack).err(),
+        }
+    }
+
+    /// Whether a pack among `units` may be of use, or one below them that has the time of a file in the `sample`. A pack
+    /// can have what its files lack. A task knows only the packs that are read, and has the highest of those as `units`.
+    fn may_use_a_pack(&self, units: &[Unit<'a>], sample: &[Sampled], way: Way) -> bool {
+        let has_one = |unit: &Unit| {
+            let mut spans = sample.iter().filter_map(|(_, outline)| outline.span.as_ref());
+            matches!(unit, Unit::Pack(pack, _) if spans.any(|it| pack.span.contains(&it.start)))
+        };
+        units.iter().filter(|it| matches!(it, Unit::Pack(..))).any(|pack| {
+            let below = self.units.members(pack).into_iter().filter(has_one);
+            self.refusal(pack, way).is_none()
+                || self.may_use_a_pack(&Vec::from_iter(below), sample, way)
+        })
+    }
+
+    fn summaries_of<'f>(
+        &self,
+        file: &'f DataFile,
+        outline: &Outline,
+    ) -> Result<Summarised<'f>, String> {
+        match self.why_no_file.as_ref().filter(|_| outline.is_summarised) {
+            Some(why) => Err(why.clone()),
+            None => Summarised::file(file, self.snapshot.definition()),
+        }
+    }
+
+    fn latest_of(
+        &self,
+        source: &Summarised,
+        may_go_by_bands: &dyn Fn(&[&String]) -> bool,
+    ) -> Result<Vec<ScanFile>, String> {
+        self.check_columns(source, may_go_by_bands)?;
+        let latest = source.manifest.latest.ok_or("its latest rows were not kept")?;
+        let is_clean = self.prober.is_clean(&source.span);
+        is_clean
+            .then(|| source.scan(latest, &self.wanted_values))
+            .ok_or("the query divides its span of time".into())
+    }
+
+    fn take_latest(&mut self, unit: &Unit<'a>, may_go_by_bands: &dyn Fn(&[&String]) -> bool) {
+        let latest_of = |source: &Summarised| self.latest_of(source, may_go_by_bands);
         let latest = match unit {
-            Unit::File(file, _) => {
-                Summarised::file(file, self.snapshot.definition()).and_then(|it| latest_of(&it))
+            Unit::File(file, outline) => {
+                self.summaries_of(file, outline).and_then(|it| latest_of(&it))
             }
             Unit::Pack(pack, _) => latest_of(pack).and_then(|latest| {
                 self.units.holds(unit).then_some(latest).ok_or("a file is gone".to_owned())
@@ -184,7 +268,7 @@ impl<'a> Coverer<'a> {
                 self.reads_of(&Form::PLAIN).files.extend(latest);
             }
             (Err(why), Unit::File(file, _)) => {
-                self.tally.raw(&why, file.rows);
+                self.tally.raw(&why, 1, file.rows);
                 self.raw.files.push(ScanFile::from(*file));
             }
             (Err(_), Unit::Pack(..)) => {
@@ -209,12 +293,12 @@ impl<'a> Coverer<'a> {
                 let rest = rung.as_ref().map_or(offer, |(_, rest)| rest);
                 members.iter().for_each(|member| self.roll_up(member, chooser, rest));
             }
-            Unit::File(file, _) => match Summarised::file(file, self.snapshot.definition()) {
+            Unit::File(file, outline) => match self.summaries_of(file, outline) {
                 Err(why) => self.read_rows(file, offer, &why),
                 Ok(source) if !offer.times.touches(&source.span) => {}
                 Ok(source) => {
                     let (rollups, why) = match rungs(chooser, &source) {
-                        Ok(rollups) => (rollups, "it has no rollup fine enough".to_owned()),
+                        Ok(rollups) => (rollups, TOO_COARSE.to_owned()),
                         Err(why) => (Vec::new(), why),
                     };
                     let Ladder { rungs, .. } = self.cheapest(file, &source, &rollups, offer);
@@ -394,11 +478,12 @@ impl<'a> Coverer<'a> {
     }
 
     fn read_rows(&mut self, file: &DataFile, offer: &Offer, why: &str) {
-        let rows = self.raw_rows(file, offer);
         match offer.left_by {
             _ if offer.times.is_empty() => return,
-            None => self.tally.raw(why, file.rows),
-            Some(granularity) => self.tally.raw_part(rows, granularity, &offer.times),
+            None => self.tally.raw(why, 1, file.rows),
+            Some(granularity) => {
+                self.tally.raw_part(self.raw_rows(file, offer), granularity, &offer.times)
+            }
         }
         self.raw.add(file.into(), offer.times.clone());
     }

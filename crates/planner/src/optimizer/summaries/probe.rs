@@ -28,13 +28,16 @@ const MOST_BUCKETS: u64 = 50_000;
 pub(super) struct Prober {
     time_schema: SchemaRef,
     probes: Vec<Arc<dyn PhysicalExpr>>,
+    /// Whether one of them is the time itself.
+    tells_instants_apart: bool,
 }
 
 impl Prober {
     pub(super) fn new(session: &SessionState, needs: &Needs) -> Result<Prober> {
         let time_schema =
             Arc::new(Schema::new(vec![Field::clone(needs.time_field()).with_nullable(true)]));
-        let this = Prober { time_schema, probes: Vec::new() };
+        let tells_instants_apart = needs.probes.iter().any(|probe| needs.is_time(probe));
+        let this = Prober { time_schema, probes: Vec::new(), tells_instants_apart };
         let probes = needs.probes.iter().map(|probe| this.compile(session, probe));
         Ok(Prober { probes: probes.collect::<Result<_>>()?, ..this })
     }
@@ -80,6 +83,12 @@ impl Prober {
         let (length, buckets) = (granularity.micros(), times.widened(granularity.micros()));
         if buckets.micros() / length as u64 > MOST_BUCKETS {
             return None;
+        }
+        if self.probes.is_empty() {
+            return Some(Stretches::default());
+        }
+        if self.tells_instants_apart && span.end.abs_diff(span.start) > 1 {
+            return Some(buckets);
         }
         let starts = starts_of(&buckets, granularity);
         let lasts =

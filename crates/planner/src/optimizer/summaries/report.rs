@@ -223,9 +223,12 @@ impl Tally {
         self.report.ragged_rows += rows;
     }
 
-    pub(super) fn raw(&mut self, why: &str, rows: u64) {
-        let (files, all_rows) = self.raw.entry(why.to_owned()).or_default();
-        (*files, *all_rows) = (*files + 1, *all_rows + rows);
+    /// So many `files` of so many `rows` are read whole and raw.
+    pub(super) fn raw(&mut self, why: &str, files: usize, rows: u64) {
+        if files > 0 {
+            let (all_files, all_rows) = self.raw.entry(why.to_owned()).or_default();
+            (*all_files, *all_rows) = (*all_files + files, *all_rows + rows);
+        }
         self.report.read_rows += rows;
     }
 

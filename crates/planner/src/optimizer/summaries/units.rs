@@ -15,11 +15,17 @@ use crate::catalog::{Candidates, PinnedTable};
 use crate::summary::packs::{Branch, Member, Pack, Places};
 use crate::summary::{Owner, Summarised};
 
+/// Fewer files with summaries than this are all asked.
+const LEAST_SAMPLED_FROM: usize = 128;
+const SAMPLED: usize = 16;
+
 /// A file that the query would read, or a pack that has some. Whether that holds is checked only if it is chosen.
 pub(super) enum Unit<'a> {
     File(&'a DataFile, &'a Outline),
     Pack(Box<Summarised<'a>>, &'a Branch),
 }
+
+pub(super) type Sampled<'a> = (&'a DataFile, &'a Outline);
 
 pub(super) struct Units<'a> {
     table: &'a PinnedTable,
@@ -52,6 +58,25 @@ impl<'a> Units<'a> {
         loose.sort_by_key(|(file, _)| &file.key);
         let is_wanted = BooleanBuffer::collect_bool(packed.len(), |it| packed[it].is_some());
         Units { table, packs, places, asked, packed, is_wanted, loose, is_live: OnceCell::new() }
+    }
+
+    /// A few of those `files` that have summaries, if they are many. A file is likelier to be drawn the more rows it has,
+    /// so those that are unlike all of the sample are seldom much of the work. Every node draws the same.
+    pub(super) fn sample(files: &Candidates<'a>) -> Vec<Sampled<'a>> {
+        const GOLDEN_RATIO: u64 = 0x9e37_79b9_7f4a_7c15;
+        let lots = files.iter().filter(|(_, it)| it.is_summarised).map(|(file, outline)| {
+            let seed = outline.span.as_ref().map_or(0, |it| it.start as u64) ^ outline.rows;
+            let mixed = seed.wrapping_mul(GOLDEN_RATIO);
+            ((mixed ^ mixed >> 32).wrapping_mul(GOLDEN_RATIO) / outline.rows.max(1), file, outline)
+        });
+        let mut lots = Vec::from_iter(lots);
+        if lots.len() < LEAST_SAMPLED_FROM {
+            return Vec::new();
+        }
+        let (drawn, ..) =
+            lots.select_nth_unstable_by_key(SAMPLED, |&(lot, file, _)| (lot, &file.key));
+        drawn.sort_by_key(|&(lot, file, _)| (lot, &file.key));
+        drawn.iter().map(|&(_, file, outline)| (file, outline)).collect()
     }
 
     /// Those that are part of no other. Each of the query's files is in exactly one.

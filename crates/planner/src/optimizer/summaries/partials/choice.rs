@@ -286,7 +286,7 @@ fn tally_up(
     for (key, periods) in fresh.files() {
         let times = stretches(periods.iter().copied(), granularity);
         let rows = skipping::rows_around(table, file(key), &times);
-        tally.raw(&format!("{why}; the result is kept for the next query"), rows);
+        tally.raw(&format!("{why}; the result is kept for the next query"), 1, rows);
     }
     let asked = subject.needs(session).range_allowed_by(&subject.trace.filters);
     for ScanFile { key, .. } in
@@ -295,8 +295,8 @@ fn tally_up(
         let times = rest.portions.by_key.get(key).cloned().unwrap_or(Stretches::ALL_TIME.into());
         let rows = skipping::rows_around(table, file(key), &times.within(&asked));
         match Summarised::file(file(key), table) {
-            Err(why) => tally.raw(&why, rows),
-            Ok(_) => tally.raw(LEFT_OVER, rows),
+            Err(why) => tally.raw(&why, 1, rows),
+            Ok(_) => tally.raw(LEFT_OVER, 1, rows),
         }
     }
 }
