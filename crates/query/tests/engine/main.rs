@@ -5,6 +5,7 @@
 mod behaviour;
 mod bound_views;
 mod buckets;
+mod bulk;
 mod changes;
 mod deletes;
 mod differences;

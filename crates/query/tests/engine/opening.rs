@@ -87,6 +87,29 @@ async fn on_a_distant_store_new_files_are_opened_without_waiting_for_the_small_p
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_query_that_is_optimised_as_it_arrives_sees_what_other_nodes_have_done_since_the_last() {
+    let store = store();
+    let (writer, reader) = (Node::start(&store), Node::start(&store));
+    writer.run(&["CREATE TABLE t (n BIGINT)", "CREATE VIEW v AS SELECT n FROM t"]).await;
+    let questions = [
+        "SELECT max(n) FROM t",
+        "SELECT (SELECT max(n) FROM v)",
+        "SELECT n FROM t a WHERE NOT EXISTS (SELECT FROM t b WHERE b.n > a.n)",
+        "WITH w AS (SELECT n, random() r FROM t) SELECT max(a.n) FROM w a JOIN w b ON a.r = b.r",
+        "SELECT max(l.n) FROM (SELECT n FROM t LIMIT 99) a, LATERAL (SELECT n FROM t WHERE n >= a.n ORDER BY n LIMIT 1) l",
+        "WITH RECURSIVE up AS (SELECT min(n) AS n FROM t UNION ALL SELECT t.n FROM t, up WHERE t.n = up.n + 1) SELECT max(n) FROM up",
+    ];
+    for (n, sql) in questions.iter().cycle().take(2 * questions.len()).enumerate() {
+        writer.ask(&format!("INSERT INTO t VALUES ({n})")).await.unwrap();
+        assert_eq!(reader.ask(sql).await.unwrap(), [n.to_string()], "{sql}");
+    }
+    writer.run(&["CREATE OR REPLACE VIEW v AS SELECT -n AS n FROM t"]).await;
+    assert_eq!(reader.ask("SELECT min(n) FROM v").await.unwrap(), ["-11"]);
+    writer.run(&["ALTER TABLE t ADD COLUMN m INT", "INSERT INTO t VALUES (12, 7)"]).await;
+    assert_eq!(reader.ask("SELECT * FROM t WHERE n = 12").await.unwrap(), ["12 7"]);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_query_fetches_an_old_manifest_only_if_it_may_have_its_rows() {
     let store = store();
     let writer = Node::start(&store);

@@ -12,6 +12,9 @@ const HEAD_BYTES: usize = 16;
 
 /// The rows of `input` as `ordering` has them, unless there is no room to work that out.
 pub(super) fn order(ordering: &LexOrdering, input: &Gathered) -> Result<Option<Vec<Position>>> {
+    if let Some(order) = super::ranks::order(ordering, input)? {
+        return Ok(Some(order));
+    }
     if let Some(order) = super::runs::order(ordering, input)? {
         return Ok(Some(order));
     }
@@ -81,6 +84,9 @@ fn entries(
 }
 
 pub(super) fn in_order(input: Gathered, order: Vec<Position>) -> Batches {
+    if order.is_sorted() {
+        return input.into_stream();
+    }
     let batch_rows = input.context.session_config().batch_size();
     let batches = (0..order.len())
         .step_by(batch_rows)

@@ -4,7 +4,7 @@
 //! million groups then pass through hash tables that outgrow the processor's cache, and reach the
 //! sort as slices that are each charged for all the others, so that it spills. When the input fits
 //! in memory, it is quicker and smaller to have all of it first: to [aggregate](hash_partitions) it in small
-//! hash partitions, and to [sort](keys) it by integers or by [runs].
+//! hash partitions, and to [sort](keys) it by integers or by [runs]. If each key has few values, both go by their [ranks].
 //!
 //! [`BulkExec`] takes the place of such an operator. An aggregate's input that does not fit is first
 //! [split into files](spill) that do. An input that is small, or a sort's that does not fit, is handed
@@ -12,6 +12,7 @@
 
 mod hash_partitions;
 mod keys;
+mod ranks;
 pub(super) mod runs;
 mod spill;
 
@@ -105,12 +106,15 @@ struct Gathered {
 impl Gathered {
     /// None of this can spill, so it must leave the query within its fair share.
     fn reserve(&self, bytes: usize) -> bool {
+        self.is_fair(bytes) && self.memory.try_grow(bytes).is_ok()
+    }
+
+    fn is_fair(&self, more_bytes: usize) -> bool {
         let pool = self.context.memory_pool();
-        let is_fair = match pool.memory_limit() {
-            MemoryLimit::Finite(fair_bytes) => pool.reserved() + bytes <= fair_bytes,
+        match pool.memory_limit() {
+            MemoryLimit::Finite(fair_bytes) => pool.reserved() + more_bytes <= fair_bytes,
             MemoryLimit::Infinite | MemoryLimit::Unknown => true,
-        };
-        is_fair && self.memory.try_grow(bytes).is_ok()
+        }
     }
 
     /// Adds `batch`, and says whether there was room for it.
@@ -219,6 +223,10 @@ impl Job {
                     if let Some(order) = keys::order(sort.expr(), &gathered)? {
                         return Ok(keys::in_order(gathered, order));
                     }
+                } else if let Some(aggregate) = self.operator.downcast_ref()
+                    && let Some(groups) = ranks::aggregate(aggregate, &gathered)?
+                {
+                    return Ok(ranks::in_batches(groups, gathered));
                 } else if let Some(hash_partitions) = hash_partitions::deal(&self, &gathered)? {
                     return Ok(hash_partitions::aggregate(
                         self.operator,

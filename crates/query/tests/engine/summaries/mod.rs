@@ -9,6 +9,7 @@ mod jobs;
 mod joins;
 mod last_buckets;
 mod limits;
+mod many_files;
 mod many_series;
 mod mixed;
 mod offsets;

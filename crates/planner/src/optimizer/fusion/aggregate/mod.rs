@@ -52,9 +52,6 @@ use self::reduce::Reduction;
 use self::table::Table;
 use super::{Expr, Pipeline, Plan, vectors_of, yields_vectors};
 
-/// If after this many rows nearly each has a group of its own, the rest are passed on ungrouped.
-const TRIAL_ROWS: usize = 100_000;
-
 pub(super) fn fuse(aggregate: &AggregateExec) -> Result<Option<Plan>> {
     let (keys, calls, filters) =
         (aggregate.group_expr(), aggregate.aggr_expr(), aggregate.filter_expr());
@@ -214,6 +211,12 @@ impl ExecutionPlan for RunAggregateExec {
         let metrics = BaselineMetrics::new(&self.metrics, partition);
         let (original, calls) = (Arc::clone(&self.original), self.calls.clone());
         let batch_rows = context.session_config().batch_size();
+        // If after this many rows nearly each has a group of its own, the rest are passed on ungrouped.
+        let trial_rows = context
+            .session_config()
+            .options()
+            .execution
+            .skip_partial_aggregation_probe_rows_threshold;
         let batches = async_stream::try_stream! {
             let (mut table, mut rows, mut groups) = (Table::new(&original, &calls)?, 0, 0);
             let (mut is_in_vain, mut is_done) = (false, false);
@@ -228,7 +231,7 @@ impl ExecutionPlan for RunAggregateExec {
                             rows += vectors.rows;
                             table.add(vectors)?;
                         }
-                        is_in_vain = rows >= TRIAL_ROWS && groups + table.len() > rows / 5 * 4;
+                        is_in_vain = rows >= trial_rows && groups + table.len() > rows / 5 * 4;
                         if !is_done && !is_in_vain && memory.try_resize(table.size_bytes()).is_ok() {
                             continue;
                         }
