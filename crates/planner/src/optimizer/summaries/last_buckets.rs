@@ -89,8 +89,9 @@ impl Shortened {
         else {
             return Ok(None);
         };
-        let is_near = if *asc { Expr::lt_eq } else { Expr::gt_eq }(key.clone(), lit(furthest));
-        let condition = if *nulls_first { is_near.or(key.is_null()) } else { is_near };
+        let is_near = if *asc { Expr::lt_eq } else { Expr::gt_eq }(key, lit(furthest));
+        // A test of the key for NULL would be taken to tell all its values apart.
+        let condition = if *nulls_first { is_near.is_not_false() } else { is_near };
         let input = LogicalPlan::Filter(Filter::try_new(condition, Arc::clone(&aggregate.input))?);
         let plan = above.on(Some((with_input(above.base, 0, input)?, Report::default())))?;
         let rows = trace.files(planner.session)?.rows();

@@ -37,13 +37,15 @@ async fn only_the_files_of_the_last_buckets_are_read_unless_they_are_too_few() {
     node.ask("DELETE FROM readings WHERE sensor = 's3' AND ts > '2026-10-04T01:30:00'")
         .await
         .unwrap();
-    for (condition, order, files) in [
-        ("true", "DESC", "1 file:"),
-        ("true", "ASC", "1 file:"),
-        ("sensor = 's3'", "DESC", "4 files:"),
+    let (truncated, binned) = ("date_trunc('hour', ts)", "date_bin('1 hour', ts, '2000-01-01')");
+    for (bucket, condition, order, files) in [
+        (truncated, "true", "DESC", "1 file:"),
+        (binned, "true", "DESC", "1 file:"),
+        (truncated, "true", "ASC", "1 file:"),
+        (truncated, "sensor = 's3'", "DESC", "4 files:"),
     ] {
         let sql = format!(
-            "SELECT date_trunc('hour', ts), avg(depth) FROM readings WHERE {condition}
+            "SELECT {bucket}, avg(depth) FROM readings WHERE {condition}
              GROUP BY 1 ORDER BY 1 {order} LIMIT 5"
         );
         assert!(check(&node, &sql).await, "{sql}");
