@@ -12,11 +12,11 @@ use tokio::io::{AsyncRead, AsyncWrite};
 use crate::distributed::swarm;
 use crate::engine::Engine;
 use crate::worker::{self, Handler, OWN_CALLS, Retirement, Worker, handler};
-use crate::{optimised, packer, pg_catalog, plan, planning, read_ahead, views, write};
+use crate::{early, packer, pg_catalog, plan, planning, read_ahead, views, write};
 
 fn handlers() -> Vec<Handler> {
     let mut handlers = vec![
-        handler::<optimised::OptimiseEarly>(),
+        handler::<early::OptimiseEarly>(),
         handler::<packer::Merge>(),
         handler::<pg_catalog::CheckSyntax>(),
         handler::<pg_catalog::Describe>(),
@@ -30,7 +30,6 @@ fn handlers() -> Vec<Handler> {
         handler::<read_ahead::ReadAhead>(),
         handler::<read_ahead::StockLatestRows>(),
         handler::<swarm::Explain>(),
-        handler::<swarm::FindParts>(),
         handler::<swarm::IsWorthSpreading>(),
         handler::<swarm::OpenJob>(),
         handler::<swarm::RunLastStep>(),

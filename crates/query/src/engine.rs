@@ -30,7 +30,7 @@ use futures::{FutureExt, StreamExt};
 use crate::distributed::swarm::{
     JobWatch, LongQuery, Quarantine, ShortAnswer, Spreading, Swarm, outlasted_if_gone,
 };
-use crate::optimised::Early;
+use crate::early::Early;
 use crate::packer::{self, Packer};
 use crate::plan::{Anticipate, DiscardSummary, Planned};
 use crate::planning::Plan;
@@ -531,6 +531,7 @@ impl Engine {
             early,
             without_summaries: request.without_summaries,
             keeping: self.keeping,
+            nodes: self.swarm.as_ref().map_or(1, |swarm| swarm.nodes_to_spread_over()),
             search_above: self.search_above,
             build: self.tables.member().build(),
         };

@@ -13,6 +13,7 @@
 
 mod calls;
 pub mod distributed;
+mod early;
 mod engine;
 mod optimised;
 mod packer;

@@ -3,7 +3,7 @@
 //! One round trip before a node finds the head, it already has a state of each table that is a few
 //! versions old, with nearly the same files. So on a distant store the query is first planned
 //! against those states, and the files and the first pages of that plan are fetched. The plan is thrown away: this only
-//! warms the cache, and any of it may fail. It shares its [first half](crate::optimised) with the real one.
+//! warms the cache, and any of it may fail. It shares its [first half](crate::early) with the real one.
 //!
 //! Planning runs the small parts of a query one after another, and only then comes to the large table. So the files
 //! that [nearly any plan has](surely_read) are opened without waiting for it.
@@ -22,7 +22,8 @@ use apiary_table::{Checksums, Snapshot, TableName, Tables};
 use futures::future::{join_all, try_join_all};
 use serde::{Deserialize, Serialize};
 
-use crate::optimised::{Early, Optimised};
+use crate::early::Early;
+use crate::optimised::Optimised;
 use crate::query::Query;
 use crate::request::Request;
 use crate::worker::{Call, Client, Context, Session, Worker};

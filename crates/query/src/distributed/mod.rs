@@ -16,8 +16,8 @@
 //!    answer, begins until its inputs add up to exactly the snapshot's files ([`proof`]).
 //!
 //! Scans are cut into [`tiles`] of series and time, which go to the nodes whose disks hold them
-//! ([`placement`]). Other files go where they are likeliest to be cached ([`homes`]). Which node
-//! does run a task, and which attempt wins, is not decided here.
+//! ([`placement`]). Other files go where they are likeliest to be cached ([`homes`]). That is the [`deal`],
+//! which the plan carries. Which node does run a task, and which attempt wins, is not decided here.
 //!
 //! An operator whose keys follow the tiles needs no shuffle ([`colocation`]). Windows by series are shared
 //! [`by_time`] where their frames allow it, and so are the running counts that find [`islands`].
@@ -27,10 +27,12 @@
 //! Left out for now: whether a join is broadcast is settled by estimates, before any task runs.
 
 mod binder;
+mod busiest;
 pub(crate) mod by_shares;
 mod by_time;
 mod colocation;
 mod cut;
+mod deal;
 mod exchange;
 mod explain;
 mod homes;
@@ -67,6 +69,7 @@ use serde::{Deserialize, Serialize};
 pub use apiary_planner::optimizer::merge_joins::Joins;
 pub use exchange::is_intact_output;
 pub use homes::{Home, Homes};
+pub(crate) use planner::LOCAL_ROWS_PER_THREAD;
 pub use planner::{PlannedDifferently, is_worth_spreading};
 pub use relay::Relay;
 pub use sizes::{Spread, scanning_nodes};
@@ -107,7 +110,7 @@ pub struct StagedPlan {
 }
 
 /// A part of a plan that runs as tasks of the swarm.
-#[derive(Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Stage {
     /// The most tasks that it can need. See [`StagedPlan::tasks_needed`].
     pub tasks: usize,
@@ -123,8 +126,12 @@ pub struct Stage {
     has_parts: bool,
     /// The tasks that its own scans call for; none unless it has a scan to share out.
     scan_tasks: usize,
-    /// Where each of those tasks is best run, which settles the files that it reads.
+    /// Where each of those tasks is best run.
     homes: Vec<Home>,
+    /// What each of them reads.
+    deals: deal::Deals,
+    /// Where each stretch of time begins, if its scans are shared by time.
+    starts: Option<Vec<i64>>,
     /// About how many bytes of files those tasks read between them.
     scan_bytes: u64,
     /// What its outputs must add up to: every scan in it or below it, once.

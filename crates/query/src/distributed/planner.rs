@@ -44,7 +44,7 @@ use super::{Homes, Plan, Stage, StagedPlan, two_passes};
 
 /// What one thread scans in the half second that handing a query to the swarm and getting it back
 /// takes.
-const LOCAL_ROWS_PER_THREAD: u64 = 5_000_000;
+pub(crate) const LOCAL_ROWS_PER_THREAD: u64 = 5_000_000;
 
 /// Fetching half of this takes as long as a job's round trips, on a quick link. What has been fetched
 /// serves later queries too, which is worth the other half.
@@ -189,7 +189,7 @@ impl StagedPlan {
     ) -> Result<Self> {
         let (query_spec, state) = (QuerySpec::record(planning, sql).await?, &planning.state);
         let (plan, _) = query_spec.replay(&state.task_ctx(), &sizes).await?;
-        let mut cutter = Cutter::new(id, &sizes);
+        let mut cutter = Cutter::new(id, &sizes, &[]);
         let marked = SanityCheckPlan::new().optimize(cutter.cut(&plan)?, state.config_options())?;
         Ok(Self {
             id,
@@ -215,7 +215,7 @@ impl StagedPlan {
             || misses.len() < MOST_PLANNINGS && misses.iter().any(|miss| *miss != misses[0])
         {
             let (plan, context) = self.query_spec.replay(node, &self.sizes).await?;
-            let marked = Cutter::new(self.id, &self.sizes).cut(&plan)?;
+            let marked = Cutter::new(self.id, &self.sizes, &self.stages).cut(&plan)?;
             match fingerprint(&marked)? {
                 ours if ours == self.fingerprint => return Ok((marked, context)),
                 ours => {
@@ -250,7 +250,7 @@ fn fingerprint(marked: &Plan) -> Result<u64> {
     let mut fingerprint = hash(hash_keys(&keys, 1)?[0], text.as_bytes());
     marked.apply(|operator| {
         if let Some(scan) = operator.downcast_ref::<ScanExec>() {
-            fingerprint = hash(fingerprint, &scan.rows_in_full());
+            fingerprint = hash(fingerprint, &scan.hash_of_rows().to_le_bytes());
         }
         Ok(TreeNodeRecursion::Continue)
     })?;

@@ -4,6 +4,7 @@
 //! is thousands of clumps of rows dated far in the future, each of which becomes a small file with
 //! summaries. The ledger, its checkpoints, a node's memory and a job's list of files are then as
 //! large as on the farm. No question of the run reaches those dates, and the oracle lacks the rows.
+//! So the six months keep their few files and packs, and planning a question is still too cheap.
 //!
 //! Only the number of files that comes of this depends on how the binary compacts, and the report
 //! states that number.
@@ -17,13 +18,12 @@ use arrow::datatypes::TimestampMicrosecondType as Micros;
 use bytesize::ByteSize;
 use futures::{StreamExt, TryStreamExt, stream};
 
-use super::Args;
-use super::load::{LOADER_CACHE, TIDYING_LIMIT};
+use crate::Rig;
 use crate::bench::farm::{DAY, HISTORY, MINUTE, Millis, READINGS, SENSORS, scramble};
 use crate::bench::history::to_parquet;
 use crate::bench::mixed::data::{Data, SCHEMAS};
-use crate::bench::testbed::{retire_nodes, send_parquet};
-use crate::{Rig, RigConfig};
+use crate::bench::mixed::history::until_tidy;
+use crate::bench::testbed::send_parquet;
 
 /// The first clump is dated 2046, well after the rows of sensors whose clocks say 2036.
 pub(super) const FIRST_CLUMP: Millis = (HISTORY.end / DAY + 7_300) * DAY;
@@ -35,22 +35,15 @@ const DATES: u64 = 5_600;
 const ROWS_PER_CLUMP: usize = 20_500;
 const CLUMPS_PER_WRITE: u64 = 20;
 /// The least that a node accepts. Its merges are then too small to mix the clumps of many dates.
-const MEMORY: ByteSize = ByteSize::mib(256);
+pub(super) const MEMORY: ByteSize = ByteSize::mib(256);
 
-/// Adds about so many `files` to the bucket of `config`, and returns how many the table then has.
-pub(super) async fn add(
-    args: &Args,
-    config: RigConfig,
-    data: &Arc<Data>,
-    files: u64,
-) -> Result<Option<u64>> {
-    if files == 0 {
-        return Ok(None);
-    }
-    let nodes = args.loaders * args.threads;
-    let rig = Rig::start(config.node(args.node_config(MEMORY, LOADER_CACHE)?).nodes(nodes)).await?;
-    let (client, passes) = (&rig.client(), files.div_ceil(DATES));
-    let (dates, mut all_files) = (files / passes, None);
+/// Brings the table to about so many `files`, through the nodes of `rig`.
+pub(super) async fn add(rig: &Rig, data: &Arc<Data>, files: u64) -> Result<()> {
+    let client = &rig.client();
+    let table = client.tables().await?.remove(READINGS).context("there is no table to pad")?;
+    let missing = files.saturating_sub(table.files);
+    let passes = missing.div_ceil(DATES);
+    let dates = missing / passes.max(1);
     for pass in 0..passes {
         let writes = (0..dates.div_ceil(CLUMPS_PER_WRITE)).map(|write| async move {
             let (data, first) = (data.clone(), write * CLUMPS_PER_WRITE);
@@ -62,12 +55,10 @@ pub(super) async fn add(
             let (client, key) = (client.at(write as usize), format!("padding-{pass}-{write}"));
             send_parquet(&client, READINGS, body.await??.into(), &key).await
         });
-        stream::iter(writes).buffered(args.loaders).try_collect::<Vec<_>>().await?;
-        let table = client.until_tidy(READINGS, TIDYING_LIMIT).await;
-        all_files = Some(table.context("the padding does not become tidy")?.files);
+        stream::iter(writes).buffered(rig.nodes().len()).try_collect::<Vec<_>>().await?;
+        until_tidy(client).await?;
     }
-    retire_nodes(&rig).await?;
-    Ok(all_files)
+    Ok(())
 }
 
 /// Two minutes of a few sensors, moved to `date`. Each row is repeated, so that they take little room.
