@@ -24,6 +24,8 @@ pub(crate) struct Early {
     tables: Snapshots,
     /// What `now()` has become in it.
     start_time: Option<DateTime<Utc>>,
+    /// How many names the optimiser has made up for its columns. Those that it makes up later must be others.
+    aliases_used: usize,
 }
 
 impl Early {
@@ -40,7 +42,7 @@ impl Early {
     }
 
     /// The query over the tables of `session`, unless it might then have come out otherwise. `state`, which was opened
-    /// from that session, is given its `now()`.
+    /// from that session, goes on from where the early one stopped.
     pub(crate) fn within(
         &self,
         session: &Session,
@@ -59,6 +61,7 @@ impl Early {
             return Ok(None);
         }
         state.execution_props_mut().query_execution_start_time = self.start_time;
+        state.execution_props().alias_generator.update_min_id(self.aliases_used);
         self.optimised.reading(&tables).map(Some)
     }
 }
@@ -80,6 +83,12 @@ impl Call for OptimiseEarly {
                 return Ok(None);
             };
             let start_time = state.execution_props().query_execution_start_time;
+            let next_alias = state.execution_props().alias_generator.next("");
+            let Ok(aliases_used) =
+                next_alias.trim_start_matches('_').parse::<usize>().map(|it| it - 1)
+            else {
+                return Ok(None);
+            };
             let (optimised, schema) = (first.reading(&tables)?, state.schema_for_ref("")?);
             let mut originals = Vec::new();
             for name in tables.keys() {
@@ -88,7 +97,8 @@ impl Call for OptimiseEarly {
             drop((first, schema, state));
             // A table that had stayed in some corner of the plan would be read at an old version.
             let are_all_replaced = originals.iter().all(|it| it.strong_count() == 0);
-            Ok(are_all_replaced.then(|| Held::new(Early { optimised, tables, start_time })))
+            Ok(are_all_replaced
+                .then(|| Held::new(Early { optimised, tables, start_time, aliases_used })))
         };
         let optimise = cx.run(optimise);
         cx.account().time(|profile| &mut profile.plan, optimise).await

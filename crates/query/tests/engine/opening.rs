@@ -95,7 +95,7 @@ async fn a_query_that_is_optimised_as_it_arrives_sees_what_other_nodes_have_done
         "SELECT max(n) FROM t",
         "SELECT (SELECT max(n) FROM v)",
         "SELECT n FROM t a WHERE NOT EXISTS (SELECT FROM t b WHERE b.n > a.n)",
-        "WITH w AS (SELECT n, random() r FROM t) SELECT max(a.n) FROM w a JOIN w b ON a.r = b.r",
+        "WITH w AS (SELECT n FROM t LIMIT 99) SELECT max(a.n) FROM w a JOIN w b ON a.n = b.n",
         "SELECT max(l.n) FROM (SELECT n FROM t LIMIT 99) a, LATERAL (SELECT n FROM t WHERE n >= a.n ORDER BY n LIMIT 1) l",
         "WITH RECURSIVE up AS (SELECT min(n) AS n FROM t UNION ALL SELECT t.n FROM t, up WHERE t.n = up.n + 1) SELECT max(n) FROM up",
     ];

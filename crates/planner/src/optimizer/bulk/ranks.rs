@@ -169,6 +169,20 @@ fn merge(aggregate: &AggregateExec, input: &Gathered) -> Result<Option<RecordBat
         firsts.push(rows[0]);
     }
     drop(order);
+    // An accumulator takes each group that it is told of to have had a row, so it must meet them as they first come.
+    let (mut number_of, mut seen_by_batch) = (vec![u32::MAX; firsts.len()], Vec::new());
+    let (mut rest, mut seen) = (group_of.iter_mut(), 0);
+    for batch in &input.batches {
+        for group in rest.by_ref().take(batch.num_rows()) {
+            let number = &mut number_of[*group as usize];
+            if *number == u32::MAX {
+                (*number, seen) = (seen, seen + 1);
+            }
+            *group = *number;
+        }
+        seen_by_batch.push(seen as usize);
+    }
+    let in_order = UInt32Array::from(number_of);
     // An accumulator makes its results beside its states, and a key may take 16 bytes.
     if !input.reserve(firsts.len() * (2 * state_bytes + 16 * keys.len())) {
         return Ok(None);
@@ -183,12 +197,12 @@ fn merge(aggregate: &AggregateExec, input: &Gathered) -> Result<Option<RecordBat
     for function in aggregate.aggr_expr() {
         let states = first_state..first_state + function.state_fields()?.len();
         let (mut accumulator, mut rest) = (function.create_groups_accumulator()?, group_of.iter());
-        for batch in &input.batches {
+        for (batch, &seen) in input.batches.iter().zip(&seen_by_batch) {
             groups.clear();
             groups.extend(rest.by_ref().take(batch.num_rows()).map(|&group| group as usize));
-            accumulator.merge_batch(&batch.columns()[states.clone()], &groups, firsts.len())?;
+            accumulator.merge_batch(&batch.columns()[states.clone()], &groups, seen)?;
         }
-        columns.push(accumulator.evaluate(EmitTo::All)?);
+        columns.push(take(&accumulator.evaluate(EmitTo::All)?, &in_order, None)?);
         first_state = states.end;
     }
     Ok(Some(RecordBatch::try_new(aggregate.schema(), columns)?))

@@ -6,14 +6,16 @@ use crate::Request;
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn what_a_sample_of_the_files_shows_changes_no_answer_and_loses_no_pack() {
-    let unpacked = empty_farm().await;
-    add_files(&unpacked, 0..131).await;
-    let packed = pack(&unpacked).await;
-    for (node, how) in
-        [(&unpacked, "131 files: latest rows"), (&packed, "128 files: latest rows, packed")]
+    let mut node = empty_farm().await;
+    add_files(&node, 0..131).await;
+    for (is_packed, how) in
+        [(false, "131 files: latest rows"), (true, "128 files: latest rows, packed")]
     {
+        if is_packed {
+            node = pack(&node).await;
+        }
         let plan = async |sql: &str| {
-            check_request(node, Request { sql: sql.into(), ..Request::default() }).await
+            check_request(&node, Request { sql: sql.into(), ..Request::default() }).await
         };
         // No rollup can tell instants apart, which the outer aggregate would need.
         let joined = plan(
