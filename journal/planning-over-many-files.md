@@ -52,6 +52,14 @@ We expected the matching of packs to files, and the three plans. Both were there
 | try the lower rules first | Mends one shape. The searches for extremes fail in other places. |
 | **a sample, drawn by a hash of each file's span and weighted by its rows** | It is the same on every node. If a quarter of the rows could use summaries, it misses them once in a hundred, and then reads a third more. |
 
+## Two wrong answers on the way
+
+The 207 answers below were all right with both of these in the build. The engine's generated questions found them.
+
+- **A session has state.** The optimiser numbers the columns that it makes up. The real plan's session began again at 1, and so gave a second column the name `__common_expr_1`. The count now goes with the early plan.
+- **An accumulator takes every group that it is told of to have had a row,** if a batch has no NULLs. Ranked groups were all announced with the first batch, so `max` of only NULLs came out as `-inf`.
+  They are now numbered as they first come, and put in order afterwards. That costs one more pass, which the figures below lack.
+
 ## What it gains
 
 | processor, ms, on an idle board | n | before: median, 95%, most | after |
