@@ -7,7 +7,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use apiary_exec::error::Result;
+use apiary_exec::error::{Result, Retry};
 use apiary_exec::wire::Held;
 use apiary_table::{Snapshot, TableName};
 use chrono::{DateTime, Utc};
@@ -30,15 +30,23 @@ pub(crate) struct Early {
 
 impl Early {
     /// Optimises `request`, which is likely to read the tables with these `names`, if the worker has seen them all.
-    /// Whatever is wrong with the query is left for its real plan to find.
+    /// Whatever is wrong with the query is left for its real plan to find, unless the attempt must begin again.
     pub(crate) async fn of(
         request: &Request,
         names: &BTreeSet<TableName>,
         permit: &Permit,
-    ) -> Option<Held<Early>> {
+    ) -> Result<Option<Held<Early>>> {
+        use Retry::{CrowdedOut, CutShort, WorkerLost};
         let session = Session::as_last_seen(names, request.time_zone.clone(), permit.client());
-        let optimise = OptimiseEarly { session: session.await?, sql: request.sql.clone() };
-        permit.call(optimise).await.ok()?
+        let Some(session) = session.await else { return Ok(None) };
+        match permit.call(OptimiseEarly { session, sql: request.sql.clone() }).await {
+            Err(error)
+                if matches!(error.retry(), Some(CutShort | CrowdedOut | WorkerLost { .. })) =>
+            {
+                Err(error)
+            }
+            outcome => Ok(outcome.ok().flatten()),
+        }
     }
 
     /// The query over the tables of `session`, unless it might then have come out otherwise. `state`, which was opened

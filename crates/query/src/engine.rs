@@ -493,7 +493,8 @@ impl Engine {
             let is_ordinary = doubts.is_some() && source.needs.is_of_the_present();
             let early = (is_ordinary && is_worth_planning_early(request, &likely))
                 .then(|| Early::of(request, &likely, permit));
-            let early = Box::pin(OptionFuture::from(early)).map(Option::flatten).shared();
+            let early =
+                Box::pin(OptionFuture::from(early)).map(|it| it.unwrap_or(Ok(None))).shared();
             let read_ahead = async {
                 let is_a_job =
                     self.swarm.as_ref().is_some_and(|it| it.spreading == Spreading::Always);
@@ -501,15 +502,15 @@ impl Engine {
                     && !is_a_job
                     && !has_job().await
                     && anticipate.clone().await.is_ok()
+                    && let Ok(early) = early.clone().await
                 {
-                    let early = early.clone().await;
                     Box::pin(read_ahead(&self.worker, &self.tables, request, &likely, early))
                         .await
                         .ok();
                 }
                 std::future::pending().await
             };
-            let pinned = try_join3(Box::pin(pin_tables), anticipate.clone(), early.clone().map(Ok));
+            let pinned = try_join3(Box::pin(pin_tables), anticipate.clone(), early.clone());
             let ((catalog, start_time), (), early) = tokio::select! {
                 biased;
                 pinned = pinned => pinned?,
