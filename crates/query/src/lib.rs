@@ -13,7 +13,9 @@
 
 mod calls;
 pub mod distributed;
+mod early;
 mod engine;
+mod optimised;
 mod packer;
 mod pg_catalog;
 mod plan;

@@ -4,15 +4,18 @@
 //! it is offered, and offers the ragged ones to the next rung: from a pack to its members, from a
 //! coarse rollup or histogram to a finer one, and at last to the raw rows. Each instant of each file is taken by
 //! exactly one rung, so each row is counted exactly once. Costs only choose among ladders.
+//!
+//! The rewrites try many covers that come to nothing, and reading the description of every file would take seconds. So
+//! if the files are many, a [sample](Units::sample) is tried first. If none of that has a summary to offer, no file is asked.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use apiary_exec::runtime::rewrites::{Rewrite, Rewrites};
 use apiary_exec::scan::{Portions, ScanFile, Stretches, WantedValues, skipping};
-use apiary_table::{DataFile, Snapshot};
+use apiary_table::{DataFile, Outline, Snapshot};
 use arrow::datatypes::Field;
-use datafusion::common::{HashMap, Result};
+use datafusion::common::Result;
 
 use super::cells::Form;
 use super::lineage::Trace;
@@ -20,11 +23,12 @@ use super::needs::Needs;
 use super::probe::Prober;
 use super::readings::Chooser;
 use super::report::Tally;
+use super::units::{Sampled, Unit, Units};
 use super::{Planner, Report};
 use crate::summary::file_set::Hints;
-use crate::summary::packs::{Member, Pack};
+use crate::summary::packs::Places;
 use crate::summary::state::State;
-use crate::summary::{Granularity, Owner, Rollup, Summarised};
+use crate::summary::{Granularity, NOT_SUMMARISED, Rollup, Summarised};
 
 /// Costs are in raw rows. Merging a cell is worth a few, and one more object many.
 const CELL_COST: u64 = 2;
@@ -38,7 +42,9 @@ const CELLS_PER_OBJECT: f64 = 10_000.0;
 /// A series column is taken to have this many values, so a filter that names one leaves this share of the cells.
 const VALUES_PER_SERIES_COLUMN: f64 = 64.0;
 
-/// Which summaries and files are read.
+const TOO_COARSE: &str = "it has no rollup fine enough";
+
+/// Which summaries and files are read. If no summary is, `raw` may lack files, and the scan must be left as it was.
 pub(super) struct Cover<S = Reads> {
     pub(super) summaries: S,
     pub(super) raw: Reads,
@@ -51,21 +57,18 @@ pub(super) struct Reads {
     pub(super) hints: Hints,
 }
 
-/// A file that the query would read, or a pack that has some. Whether that holds is checked only if it is chosen.
-enum Unit<'a> {
-    File(&'a DataFile),
-    Pack(Box<Summarised<'a>>, Vec<Unit<'a>>),
-}
-
-/// The files of a query that no pack has taken yet, by key.
-type Loose<'a> = HashMap<&'a str, &'a DataFile>;
-
 /// The time that a rung is offered.
 #[derive(Clone)]
 struct Offer {
     times: Stretches,
     /// They are ragged buckets of this granularity, unless they are all time.
     left_by: Option<Granularity>,
+}
+
+impl Offer {
+    fn everything() -> Offer {
+        Offer { times: Stretches::ALL_TIME.into(), left_by: None }
+    }
 }
 
 /// A rollup or a histogram, and how it is to be read.
@@ -80,14 +83,25 @@ struct Ladder {
 
 pub(super) struct Coverer<'a> {
     snapshot: &'a Snapshot,
+    units: &'a Units<'a>,
     needs: &'a Needs<'a>,
     prober: Prober,
     /// The range that the query's filters allow. It bears only on costs.
     asked: Range<i64>,
     wanted_values: WantedValues,
+    /// Why no file's own summaries are to be considered, if the sample has shown that.
+    why_no_file: Option<String>,
     summaries: BTreeMap<Form, Reads>,
     raw: Reads,
     tally: Tally,
+}
+
+/// Which kind of summary is wanted.
+#[derive(Clone, Copy)]
+enum Way<'a> {
+    Rollups(&'a Chooser<'a>),
+    /// With whether the readings that the query looks at may go by their bands, and so need not be dimensions.
+    Latest(&'a dyn Fn(&[&String]) -> bool),
 }
 
 impl<'a> Coverer<'a> {
@@ -98,7 +112,6 @@ impl<'a> Coverer<'a> {
         needs: &'a Needs,
         states: &BTreeSet<State>,
     ) -> Result<Cover<BTreeMap<Form, Reads>>> {
-        let everything = Offer { times: Stretches::ALL_TIME.into(), left_by: None };
         let snapshot = &trace.table.snapshot;
         let may_use_histograms =
             Rewrites::of(planner.session.config_options()).allows(Rewrite::Histograms);
@@ -110,9 +123,7 @@ impl<'a> Coverer<'a> {
             states,
             may_use_histograms,
         };
-        Coverer::cover(planner, trace, needs, |this, unit| {
-            this.roll_up(unit, &chooser, &everything)
-        })
+        Coverer::cover(planner, trace, needs, Way::Rollups(&chooser))
     }
 
     /// Covers the files of `trace` with their latest rows. The readings that the query looks at need not be
@@ -124,9 +135,7 @@ impl<'a> Coverer<'a> {
         may_go_by_bands: &dyn Fn(&[&String]) -> bool,
     ) -> Result<Cover> {
         let Cover { mut summaries, raw, report } =
-            Coverer::cover(planner, trace, needs, |this, unit| {
-                this.take_latest(unit, may_go_by_bands)
-            })?;
+            Coverer::cover(planner, trace, needs, Way::Latest(may_go_by_bands))?;
         let summaries = summaries.remove(&Form::PLAIN);
         Ok(Cover {
             summaries: summaries.unwrap_or(Reads::nothing(needs.time_field())),
@@ -136,118 +145,160 @@ impl<'a> Coverer<'a> {
     }
 
     fn cover(
-        planner: &'a Planner,
-        trace: &'a Trace,
-        needs: &'a Needs,
-        cover_unit: impl Fn(&mut Self, &Unit<'a>),
+        planner: &Planner,
+        trace: &Trace,
+        needs: &Needs,
+        way: Way,
     ) -> Result<Cover<BTreeMap<Form, Reads>>> {
-        let (snapshot, files) = (&trace.table.snapshot, trace.files(planner.session)?);
+        let (snapshot, filter) = (&trace.table.snapshot, trace.predicate(planner.session)?);
+        let files = trace.table.files_for(filter.as_ref());
+        let index = planner.packs.get(snapshot.name());
+        let places = index.map(|index| Places::of(index, planner.session)).unwrap_or_default();
+        let packs = index.map_or(&[][..], |index| &index.0);
+        let asked = needs.range_allowed_by(&trace.filters);
+        let units = Units::new((&trace.table, &files), (packs, &places), asked.clone());
         let mut this = Coverer {
             snapshot,
+            units: &units,
             needs,
             prober: Prober::new(planner.session, needs)?,
-            asked: needs.range_allowed_by(&trace.filters),
-            wanted_values: WantedValues::of(trace.predicate(planner.session)?.as_ref()),
+            asked,
+            wanted_values: WantedValues::of(filter.as_ref()),
+            why_no_file: None,
             summaries: BTreeMap::new(),
             raw: Reads::nothing(needs.time_field()),
-            tally: Tally::of(&files),
+            tally: Tally::of(files.rows()),
         };
-        let mut loose: Loose = files.iter().map(|&file| (file.key.as_str(), file)).collect();
-        let packs = planner.packs.get(snapshot.name()).into_iter().flat_map(|index| &index.0);
-        let mut units: Vec<_> = packs.flat_map(|pack| this.arrange(pack, &mut loose)).collect();
-        units.extend(BTreeMap::from_iter(loose).into_values().map(Unit::File));
-        units.iter().for_each(|unit| cover_unit(&mut this, unit));
+        let (tops, sample) = (units.tops(), Units::sample(&files));
+        let refusals = sample.iter().map(|&(file, it)| this.refusal(&Unit::File(file, it), way));
+        this.why_no_file = refusals.collect::<Option<Vec<_>>>().and_then(|mut all| all.pop());
+        match this.why_no_file.clone().filter(|_| !this.may_use_a_pack(&tops, &sample, way)) {
+            Some(why) => {
+                for (is_summarised, why) in [(true, &*why), (false, NOT_SUMMARISED)] {
+                    let files = files.keeping(|it| it.is_summarised == is_summarised);
+                    this.tally.raw(why, files.count(), files.rows());
+                }
+            }
+            None => tops.iter().for_each(|unit| match way {
+                Way::Rollups(chooser) => this.roll_up(unit, chooser, &Offer::everything()),
+                Way::Latest(may_go_by_bands) => this.take_latest(unit, may_go_by_bands),
+            }),
+        }
         let Coverer { summaries, raw, tally, .. } = this;
         Ok(Cover { summaries, raw, report: tally.report(snapshot.name()) })
     }
 
-    /// Takes the files of `pack` out of `loose`. Any others of its files have no row that passes the
-    /// query's filters, so it does no harm that their cells are read.
-    fn arrange(&self, pack: &'a Pack, loose: &mut Loose<'a>) -> Vec<Unit<'a>> {
-        if pack.span.end < self.asked.start || pack.span.start > self.asked.end {
-            return Vec::new();
-        }
-        let members = pack.members.iter().flat_map(|member| match member {
-            Member::File(key) => Vec::from_iter(loose.remove(key.as_str()).map(Unit::File)),
-            Member::Pack(pack) => self.arrange(pack, loose),
-        });
-        let members: Vec<_> = members.collect();
-        match Summarised::pack(pack, self.snapshot.definition()) {
-            Some(summarised) if self.may_stand_for(pack, &members) => {
-                vec![Unit::Pack(Box::new(summarised), members)]
+    /// Why the summaries of `unit` can stand for none of its rows, whatever they cost. `None` if they may.
+    fn refusal(&self, unit: &Unit, way: Way) -> Option<String> {
+        let of_source = |source: &Summarised| match way {
+            Way::Latest(may_go_by_bands) => self.latest_of(source, may_go_by_bands).map(drop),
+            Way::Rollups(chooser) => {
+                let takes_some = |(rollup, _): &Rung| {
+                    let rest = self.ragged(source, *rollup, &Offer::everything());
+                    let all = Stretches::from(source.span.clone());
+                    rest.is_some_and(|rest| !all.without(&rest.times).is_empty())
+                };
+                let is_any_use = rungs(chooser, source)?.iter().any(takes_some);
+                is_any_use.then_some(()).ok_or(TOO_COARSE.to_owned())
             }
-            _ => members,
-        }
-    }
-
-    /// Whether `pack` is worth considering for a query that wants these of its `members`. Showing that a cumulative
-    /// pack holds takes the entries of all its files, and a query of recent times has not fetched the old ones.
-    fn may_stand_for(&self, pack: &Pack, members: &[Unit]) -> bool {
-        let files = || members.iter().map(Unit::files).sum::<usize>();
-        match pack.is_cumulative {
-            true if self.snapshot.has_old_files() => 2 * files() > pack.file_count(),
-            true => files() > 1,
-            false => !members.is_empty(),
-        }
-    }
-
-    fn take_latest(&mut self, unit: &Unit, may_go_by_bands: &dyn Fn(&[&String]) -> bool) {
-        let latest_of = |source: &Summarised| -> Result<Vec<ScanFile>, String> {
-            self.check_columns(source, may_go_by_bands)?;
-            let latest = source.manifest.latest.ok_or("its latest rows were not kept")?;
-            let is_clean = self.prober.is_clean(&source.span);
-            is_clean
-                .then(|| source.scan(latest, &self.wanted_values))
-                .ok_or("the query divides its span of time".into())
         };
+        match unit {
+            Unit::File(file, outline) => {
+                self.summaries_of(file, outline).and_then(|it| of_source(&it)).err()
+            }
+            Unit::Pack(pack, _) => of_source(pack).err(),
+        }
+    }
+
+    /// Whether a pack among `units` may be of use, or one below them that has the time of a file in the `sample`. A pack
+    /// can have what its files lack. A task knows only the packs that are read, and has the highest of those as `units`.
+    fn may_use_a_pack(&self, units: &[Unit<'a>], sample: &[Sampled], way: Way) -> bool {
+        let has_one = |unit: &Unit| {
+            let mut spans = sample.iter().filter_map(|(_, outline)| outline.span.as_ref());
+            matches!(unit, Unit::Pack(pack, _) if spans.any(|it| pack.span.contains(&it.start)))
+        };
+        units.iter().filter(|it| matches!(it, Unit::Pack(..))).any(|pack| {
+            let below = self.units.members(pack).into_iter().filter(has_one);
+            self.refusal(pack, way).is_none()
+                || self.may_use_a_pack(&Vec::from_iter(below), sample, way)
+        })
+    }
+
+    fn summaries_of<'f>(
+        &self,
+        file: &'f DataFile,
+        outline: &Outline,
+    ) -> Result<Summarised<'f>, String> {
+        match self.why_no_file.as_ref().filter(|_| outline.is_summarised) {
+            Some(why) => Err(why.clone()),
+            None => Summarised::file(file, self.snapshot.definition()),
+        }
+    }
+
+    fn latest_of(
+        &self,
+        source: &Summarised,
+        may_go_by_bands: &dyn Fn(&[&String]) -> bool,
+    ) -> Result<Vec<ScanFile>, String> {
+        self.check_columns(source, may_go_by_bands)?;
+        let latest = source.manifest.latest.ok_or("its latest rows were not kept")?;
+        let is_clean = self.prober.is_clean(&source.span);
+        is_clean
+            .then(|| source.scan(latest, &self.wanted_values))
+            .ok_or("the query divides its span of time".into())
+    }
+
+    fn take_latest(&mut self, unit: &Unit<'a>, may_go_by_bands: &dyn Fn(&[&String]) -> bool) {
+        let latest_of = |source: &Summarised| self.latest_of(source, may_go_by_bands);
         let latest = match unit {
-            Unit::File(file) => {
-                Summarised::file(file, self.snapshot.definition()).and_then(|it| latest_of(&it))
+            Unit::File(file, outline) => {
+                self.summaries_of(file, outline).and_then(|it| latest_of(&it))
             }
             Unit::Pack(pack, _) => latest_of(pack).and_then(|latest| {
-                unit.holds_for(self.snapshot).then_some(latest).ok_or("a file is gone".to_owned())
+                self.units.holds(unit).then_some(latest).ok_or("a file is gone".to_owned())
             }),
         };
         match (latest, unit) {
             (Ok(latest), _) => {
                 self.tally.whole(
                     format!("latest rows{}", unit.packed()),
-                    unit.files(),
+                    self.units.files(unit),
                     latest.iter().map(|it| it.rows).sum(),
                 );
                 self.reads_of(&Form::PLAIN).files.extend(latest);
             }
-            (Err(why), Unit::File(file)) => {
-                self.tally.raw(&why, file.rows);
+            (Err(why), Unit::File(file, _)) => {
+                self.tally.raw(&why, 1, file.rows);
                 self.raw.files.push(ScanFile::from(*file));
             }
-            (Err(_), Unit::Pack(_, members)) => {
-                members.iter().for_each(|it| self.take_latest(it, may_go_by_bands))
+            (Err(_), Unit::Pack(..)) => {
+                self.units.members(unit).iter().for_each(|it| self.take_latest(it, may_go_by_bands))
             }
         }
     }
 
-    fn roll_up(&mut self, unit: &Unit, chooser: &Chooser, offer: &Offer) {
+    fn roll_up(&mut self, unit: &Unit<'a>, chooser: &Chooser, offer: &Offer) {
         match unit {
-            Unit::Pack(pack, _) if offer.times.within(&pack.span).is_empty() => {}
-            Unit::Pack(pack, members) => {
+            Unit::Pack(pack, _) if !offer.times.touches(&pack.span) => {}
+            Unit::Pack(pack, _) => {
+                let members = &self.units.members(unit);
                 let rung = rungs(chooser, pack).unwrap_or_default().into_iter().find_map(|rung| {
                     let rest = self.ragged(pack, rung.0, offer)?;
                     self.suits(pack, rung.0, members, offer, &rest).then_some((rung, rest))
                 });
-                let rung = rung.filter(|_| unit.holds_for(self.snapshot));
+                let rung = rung.filter(|_| self.units.holds(unit));
                 if let Some((rung, rest)) = &rung {
                     self.read_cells(unit, pack, rung, offer, rest);
                 }
                 let rest = rung.as_ref().map_or(offer, |(_, rest)| rest);
                 members.iter().for_each(|member| self.roll_up(member, chooser, rest));
             }
-            Unit::File(file) => match Summarised::file(file, self.snapshot.definition()) {
+            Unit::File(file, outline) => match self.summaries_of(file, outline) {
                 Err(why) => self.read_rows(file, offer, &why),
-                Ok(source) if offer.times.within(&source.span).is_empty() => {}
+                Ok(source) if !offer.times.touches(&source.span) => {}
                 Ok(source) => {
                     let (rollups, why) = match rungs(chooser, &source) {
-                        Ok(rollups) => (rollups, "it has no rollup fine enough".to_owned()),
+                        Ok(rollups) => (rollups, TOO_COARSE.to_owned()),
                         Err(why) => (Vec::new(), why),
                     };
                     let Ladder { rungs, .. } = self.cheapest(file, &source, &rollups, offer);
@@ -281,7 +332,9 @@ impl<'a> Coverer<'a> {
         if !manifest.has_latest_by(dimensions) {
             return Err("its latest rows are not kept by counters".to_owned());
         }
-        let lacking = self.needs.complete.iter().find(|it| !source.is_complete(self.snapshot, it));
+        let lacking = self.needs.complete.iter().find(|it| {
+            !self.snapshot.is_plainly_complete(it) && !source.is_complete(self.snapshot, it)
+        });
         lacking.map_or(Ok(()), |column| Err(format!("{column} is NULL in some rows")))
     }
 
@@ -331,7 +384,7 @@ impl<'a> Coverer<'a> {
         let mut spans = Vec::new();
         let spared = members.iter().filter(|member| {
             let before = spans.len();
-            self.add_spans(member, &taken, &mut spans);
+            self.units.add_spans(member, &taken, &mut spans);
             spans.len() > before
         });
         let spared = spared.count() as f64;
@@ -339,20 +392,6 @@ impl<'a> Coverer<'a> {
         let useful = Stretches::from_iter(spans).shared_with(&taken).micros() as f64;
         let in_vain = 1.0 - useful / pack.span.end.abs_diff(pack.span.start) as f64;
         self.cells_fetched(pack, rollup) * in_vain <= spared * CELLS_PER_OBJECT
-    }
-
-    /// Adds the spans of those of the query's files in `unit` that have any of `times`.
-    fn add_spans(&self, unit: &Unit, times: &Stretches, spans: &mut Vec<Range<i64>>) {
-        match unit {
-            Unit::File(file) => {
-                let span = skipping::span(self.snapshot.definition(), file);
-                spans.extend(span.filter(|span| !times.within(span).is_empty()));
-            }
-            Unit::Pack(pack, _) if times.within(&pack.span).is_empty() => {}
-            Unit::Pack(_, members) => {
-                members.iter().for_each(|it| self.add_spans(it, times, spans))
-            }
-        }
     }
 
     /// A guess at how many cells of `rollup` are in the pages of the series that the query names.
@@ -422,9 +461,9 @@ impl<'a> Coverer<'a> {
         }
         self.tally.skip(skipped);
         match offer.left_by {
-            None => self.tally.whole(what, unit.files(), cells),
+            None => self.tally.whole(what, self.units.files(unit), cells),
             Some(granularity) => {
-                self.tally.part(what, unit.files(), cells, granularity, &offer.times)
+                self.tally.part(what, self.units.files(unit), cells, granularity, &offer.times)
             }
         }
         for object in objects {
@@ -439,11 +478,12 @@ impl<'a> Coverer<'a> {
     }
 
     fn read_rows(&mut self, file: &DataFile, offer: &Offer, why: &str) {
-        let rows = self.raw_rows(file, offer);
         match offer.left_by {
             _ if offer.times.is_empty() => return,
-            None => self.tally.raw(why, file.rows),
-            Some(granularity) => self.tally.raw_part(rows, granularity, &offer.times),
+            None => self.tally.raw(why, 1, file.rows),
+            Some(granularity) => {
+                self.tally.raw_part(self.raw_rows(file, offer), granularity, &offer.times)
+            }
         }
         self.raw.add(file.into(), offer.times.clone());
     }
@@ -475,28 +515,5 @@ impl Reads {
             self.portions.by_key.insert(file.key.clone(), times);
         }
         self.files.push(file);
-    }
-}
-
-impl Unit<'_> {
-    fn files(&self) -> usize {
-        match self {
-            Unit::File(_) => 1,
-            Unit::Pack(_, members) => members.iter().map(Unit::files).sum(),
-        }
-    }
-
-    /// Whether all the files that it stands for are in `snapshot`. The query's own are, and need no look-up.
-    fn holds_for(&self, snapshot: &Snapshot) -> bool {
-        match self {
-            Unit::Pack(source, _) if let Owner::Pack(pack) = source.owner => {
-                pack.file_count() == self.files() || pack.holds_for(snapshot)
-            }
-            _ => true,
-        }
-    }
-
-    fn packed(&self) -> &'static str {
-        if matches!(self, Unit::Pack(..)) { ", packed" } else { "" }
     }
 }

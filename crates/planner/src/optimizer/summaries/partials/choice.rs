@@ -251,10 +251,10 @@ impl Choice {
         report: &mut Report,
     ) -> Result<LogicalPlan> {
         let Choice { granularity, range, read, fresh, intent, renews } = self;
-        let (mut covered, files) = (fresh.clone(), subject.trace.files(session)?);
+        let (mut covered, files) = (fresh.clone(), subject.trace.files(session)?.in_order());
         read.iter().for_each(|(_, part)| covered.add_all(part));
         let rest = subject.reads_beside(&files, &covered, granularity);
-        let mut tally = Tally::of(&subject.whole_files(session)?);
+        let mut tally = Tally::of(subject.whole_files(session)?.iter().map(|it| it.rows).sum());
         let why = report.retract_raw(subject.trace.name(), subject.trace.table.is_whole());
         tally_up(&mut tally, (session, subject), granularity, &why, (&read, &fresh, &rest));
         report.add(tally.report(subject.trace.name()));
@@ -315,7 +315,7 @@ fn tally_up(
     for (key, periods) in fresh.files() {
         let times = stretches(periods.iter().copied(), granularity);
         let rows = skipping::rows_around(table, file(key), &times);
-        tally.raw(&format!("{why}; the result is kept for the next query"), rows);
+        tally.raw(&format!("{why}; the result is kept for the next query"), 1, rows);
     }
     let asked = subject.needs(session).range_allowed_by(&subject.trace.filters);
     for ScanFile { key, .. } in
@@ -324,8 +324,8 @@ fn tally_up(
         let times = rest.portions.by_key.get(key).cloned().unwrap_or(Stretches::ALL_TIME.into());
         let rows = skipping::rows_around(table, file(key), &times.within(&asked));
         match Summarised::file(file(key), table) {
-            Err(why) => tally.raw(&why, rows),
-            Ok(_) => tally.raw(LEFT_OVER, rows),
+            Err(why) => tally.raw(&why, 1, rows),
+            Ok(_) => tally.raw(LEFT_OVER, 1, rows),
         }
     }
 }

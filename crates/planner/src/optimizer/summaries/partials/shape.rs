@@ -143,9 +143,9 @@ impl Relation {
         let id = table.snapshot.definition().id;
         let is_subject = id == subject.definition().id;
         (is_subject || table.is_whole() && table.rows() <= MOST_JOINED_ROWS).then_some(())?;
-        let files = table.snapshot.files().filter(|_| !is_subject).map(|file| &file.key);
+        let files = (!is_subject).then(|| table.snapshot.files()).into_iter().flatten();
         Some(Relation {
-            source: digest((id, Vec::from_iter(files))),
+            source: digest((id, Vec::from_iter(files.map(|file| &file.key)))),
             conditions: BTreeSet::new(),
             columns,
             scans_of_subject: is_subject.into(),
