@@ -8,6 +8,7 @@
 
 use std::sync::Arc;
 
+use apiary_exec::tree::PlanWalk;
 use datafusion::common::Result;
 use datafusion::common::config::ConfigOptions;
 use datafusion::common::tree_node::{Transformed, TransformedResult};
@@ -22,7 +23,7 @@ pub(crate) struct OrderHiddenKeys;
 
 impl AnalyzerRule for OrderHiddenKeys {
     fn analyze(&self, plan: LogicalPlan, _: &ConfigOptions) -> Result<LogicalPlan> {
-        let ordered = plan.transform_up_with_subqueries(|node| {
+        let ordered = plan.transform_up_deep(|node| {
             Ok(with_keys_in_order(&node)?.map_or(Transformed::no(node), Transformed::yes))
         });
         ordered.data()

@@ -3,8 +3,9 @@
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
+use apiary_exec::tree::{PlanWalk, Walk};
 use arrow::datatypes::DataType;
-use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
+use datafusion::common::tree_node::TreeNodeRecursion;
 use datafusion::common::{Column, DFSchema, DFSchemaRef, Result, ScalarValue, TableReference};
 use datafusion::datasource::cte_worktable::CteWorkTable;
 use datafusion::datasource::source_as_provider;
@@ -83,8 +84,8 @@ pub(crate) type Outer = HashMap<Column, Kind>;
 /// There are none unless some part of `plan` `needs_them`.
 pub(crate) fn outer_kinds(plan: &LogicalPlan, needs_them: fn(&Expr) -> bool) -> Result<Outer> {
     let (mut named, mut is_needed, mut outer) = (HashSet::new(), false, Outer::new());
-    plan.apply_with_subqueries(|node| {
-        node.apply_expressions(|expr| {
+    plan.apply_deep(|node| {
+        node.apply_exprs(|expr| {
             expr.apply(|part| {
                 is_needed |= needs_them(part);
                 if let Expr::OuterReferenceColumn(_, column) = part {
@@ -97,7 +98,7 @@ pub(crate) fn outer_kinds(plan: &LogicalPlan, needs_them: fn(&Expr) -> bool) -> 
     if !is_needed {
         return Ok(outer);
     }
-    plan.apply_with_subqueries(|node| {
+    plan.apply_deep(|node| {
         let widen = |column, kind: Kind, outer: &mut Outer| {
             outer.entry(column).and_modify(|it| *it = kind.max(*it)).or_insert(kind);
         };

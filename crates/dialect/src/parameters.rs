@@ -7,12 +7,13 @@
 
 use std::collections::{HashMap, HashSet};
 
+use apiary_exec::tree::{PlanWalk, Walk};
 use arrow::datatypes::DataType::{
     self, Boolean, Date32, Float32, Float64, Int32, Int64, Interval, Timestamp,
 };
 use arrow::datatypes::FieldRef;
 use arrow::datatypes::IntervalUnit::MonthDayNano;
-use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
+use datafusion::common::tree_node::TreeNodeRecursion;
 use datafusion::common::utils::base_type;
 use datafusion::common::{Column, Result};
 use datafusion::logical_expr::expr::{InSubquery, Placeholder, SetComparison};
@@ -71,7 +72,7 @@ impl Parameters {
     ) -> Result<()> {
         self.outer.extend(outer_kinds(plan, |_| true)?);
         for name in with_queries {
-            plan.apply_with_subqueries(|node| match node {
+            plan.apply_deep(|node| match node {
                 LogicalPlan::SubqueryAlias(it) if it.alias.table() == name => {
                     self.of_query(node, Destination::default()).map(|()| TreeNodeRecursion::Stop)
                 }
@@ -129,7 +130,7 @@ impl Parameters {
             LogicalPlan::Union(_) => self.of_branches(clause),
             LogicalPlan::Join(join) if is_set_operation(join) => self.of_branches(clause),
             _ => {
-                clause.apply_expressions(|value| {
+                clause.apply_exprs(|value| {
                     match clause {
                         LogicalPlan::Limit(_) => self.give(value, Int64),
                         LogicalPlan::Filter(_) => self.give(value, Boolean),

@@ -11,6 +11,7 @@
 use std::sync::Arc;
 
 use apiary_exec::scan::partials::PlanKeep;
+use apiary_exec::tree::PlanWalk;
 use async_trait::async_trait;
 use datafusion::catalog::Session;
 use datafusion::common::Result;
@@ -228,7 +229,7 @@ impl QueryPlanner for PhysicalPlanning {
         plan: &LogicalPlan,
         session: &dyn Session,
     ) -> Result<Arc<dyn ExecutionPlan>> {
-        let plan = plan.clone().transform_up_with_subqueries(|node| {
+        let plan = plan.clone().transform_up_deep(|node| {
             with_checked_arithmetic(node)?
                 .transform_data(|it| rewrite::expressions(it, lists_a_formula, with_varying_lists))?
                 .transform_data(with_guarded_operands)?

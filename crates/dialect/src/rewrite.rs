@@ -1,6 +1,7 @@
 //! Rewrites the expressions of one operator without changing the names of its columns.
 
-use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
+use apiary_exec::tree::{PlanWalk, Walk};
+use datafusion::common::tree_node::{Transformed, TreeNodeRecursion};
 use datafusion::common::{DFSchema, Result};
 use datafusion::logical_expr::expr_rewriter::NamePreserver;
 use datafusion::logical_expr::utils::merge_schema;
@@ -34,7 +35,7 @@ pub(super) fn expressions(
         let name = names.save(&expr);
         Ok(rewrite(expr, &schema)?.update_data(|expr| name.restore(expr)))
     };
-    node.map_expressions(|expr| match expr {
+    node.map_exprs(|expr| match expr {
         // Each of its keys is a column.
         Expr::GroupingSet(_) => expr.map_children(rewrite),
         expr => rewrite(expr),
@@ -46,7 +47,7 @@ pub(super) fn has_candidate(
     node: &LogicalPlan,
     is_candidate: impl Fn(&Expr) -> bool,
 ) -> Result<bool> {
-    let search = node.apply_expressions(|expr| match expr.exists(|it| Ok(is_candidate(it)))? {
+    let search = node.apply_exprs(|expr| match expr.exists(|it| Ok(is_candidate(it)))? {
         true => Ok(TreeNodeRecursion::Stop),
         false => Ok(TreeNodeRecursion::Continue),
     });

@@ -7,5 +7,6 @@ pub mod buffers;
 pub mod error;
 pub mod runtime;
 pub mod scan;
+pub mod tree;
 pub mod wire;
 mod wording;

@@ -4,9 +4,10 @@
 //! keeps the old name by giving it to the whole set, and then no longer sees a set there. This moves
 //! the names onto the keys.
 
+use apiary_exec::tree::{PlanWalk, Walk};
 use datafusion::common::Result;
 use datafusion::common::config::ConfigOptions;
-use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
+use datafusion::common::tree_node::{Transformed, TransformedResult};
 use datafusion::logical_expr::{Aggregate, Expr, LogicalPlan};
 use datafusion::optimizer::AnalyzerRule;
 
@@ -16,7 +17,7 @@ pub(crate) struct NameGroupingKeys;
 
 impl AnalyzerRule for NameGroupingKeys {
     fn analyze(&self, plan: LogicalPlan, _: &ConfigOptions) -> Result<LogicalPlan> {
-        let rewritten = plan.transform_up_with_subqueries(|node| {
+        let rewritten = plan.transform_up_deep(|node| {
             let LogicalPlan::Aggregate(mut aggregate) = node else {
                 return Ok(Transformed::no(node));
             };

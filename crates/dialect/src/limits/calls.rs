@@ -11,11 +11,12 @@ use std::sync::Arc;
 
 use apiary_exec::error::Error;
 use apiary_exec::runtime::cancel;
+use apiary_exec::tree::{PlanWalk, Walk};
 use arrow::array::{ArrayRef, RecordBatch, new_null_array};
 use arrow::compute::{cast, concat};
 use arrow::datatypes::{DataType, Field, FieldRef, Schema};
 use datafusion::common::config::ConfigOptions;
-use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
+use datafusion::common::tree_node::{Transformed, TransformedResult};
 use datafusion::common::{DFSchema, Result, ScalarValue, human_readable_size, internal_err};
 use datafusion::execution::context::ExecutionProps;
 use datafusion::logical_expr::expr_rewriter::NamePreserver;
@@ -52,9 +53,9 @@ pub struct LimitCalls;
 
 impl AnalyzerRule for LimitCalls {
     fn analyze(&self, plan: LogicalPlan, _: &ConfigOptions) -> Result<LogicalPlan> {
-        let rewritten = plan.transform_up_with_subqueries(|node| {
+        let rewritten = plan.transform_up_deep(|node| {
             let names = NamePreserver::new(&node);
-            node.map_expressions(|expr| {
+            node.map_exprs(|expr| {
                 let name = names.save(&expr);
                 Ok(expr.transform_up(limit)?.update_data(|expr| name.restore(expr)))
             })

@@ -7,8 +7,9 @@
 use std::collections::BTreeMap;
 
 use apiary_exec::error::Error;
+use apiary_exec::tree::{PlanWalk, Walk};
 use arrow::datatypes::DataType;
-use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion::Continue};
+use datafusion::common::tree_node::TreeNodeRecursion::Continue;
 use datafusion::common::{DFSchema, Result};
 use datafusion::logical_expr::utils::merge_schema;
 use datafusion::logical_expr::{
@@ -75,10 +76,10 @@ fn columns(plan: &LogicalPlan) -> Result<Terms> {
     for input in plan.inputs() {
         columns(input)?.into_iter().for_each(|(name, terms)| record(&mut inputs, name, terms));
     }
-    plan.apply_subqueries(|subquery| check_expansion(subquery).map(|()| Continue))?;
+    plan.apply_subplans(|subquery| check_expansion(subquery).map(|()| Continue))?;
     let schema = merge_schema(&plan.inputs());
     let LogicalPlan::Projection(projection) = plan else {
-        plan.apply_expressions(|expr| terms(expr, &inputs, &schema).map(|_| Continue))?;
+        plan.apply_exprs(|expr| terms(expr, &inputs, &schema).map(|_| Continue))?;
         return Ok(inputs);
     };
     let mut outputs = Terms::new();

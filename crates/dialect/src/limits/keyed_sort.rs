@@ -115,7 +115,7 @@ impl ExecutionPlan for KeyedSortExec {
 
 #[cfg(test)]
 mod tests {
-    use datafusion::common::tree_node::TreeNode;
+    use apiary_exec::tree::Walk;
     use datafusion::execution::memory_pool::FairSpillPool;
     use datafusion::execution::runtime_env::RuntimeEnvBuilder;
     use datafusion::physical_plan::collect;

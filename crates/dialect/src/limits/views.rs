@@ -9,10 +9,11 @@
 
 use std::sync::Arc;
 
+use apiary_exec::tree::{PlanWalk, Walk};
 use arrow::datatypes::DataType;
 use async_trait::async_trait;
 use datafusion::catalog::Session;
-use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
+use datafusion::common::tree_node::{Transformed, TransformedResult};
 use datafusion::common::{DFSchema, Result};
 use datafusion::execution::context::QueryPlanner;
 use datafusion::logical_expr::expr_rewriter::NamePreserver;
@@ -40,7 +41,7 @@ impl<P: QueryPlanner + Send + Sync> QueryPlanner for NoViewsInWindows<P> {
         };
         let physical = self.0.create_physical_plan(query, session).await?;
         if physical.exists(|operator| Ok(would_keep_views(operator)))? {
-            let plain = plan.clone().transform_up_with_subqueries(with_plain_strings)?;
+            let plain = plan.clone().transform_up_deep(with_plain_strings)?;
             return self.0.create_physical_plan(&plain.data, session).await;
         }
         match std::ptr::eq(query, plan) {
@@ -81,7 +82,7 @@ fn with_plain_strings(node: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
 /// `plan` with no views among the keys of its groups. DataFusion gathers each such key in blocks of 2 MiB, and
 /// keeps a whole one even while it merges groups that it has spilled, when it can spill no more.
 pub(super) fn with_plain_keys(plan: LogicalPlan) -> Result<LogicalPlan> {
-    let plain = plan.transform_up_with_subqueries(|node| {
+    let plain = plan.transform_up_deep(|node| {
         let LogicalPlan::Aggregate(groups) = &node else { return Ok(Transformed::no(node)) };
         let Aggregate { input, group_expr, aggr_expr, schema, .. } = groups;
         let is_view = |at: usize| *schema.field(at).data_type() == DataType::Utf8View;

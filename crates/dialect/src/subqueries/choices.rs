@@ -15,9 +15,10 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use apiary_exec::tree::{PlanWalk, Walk};
 use arrow::datatypes::DataType;
 use datafusion::common::config::ConfigOptions;
-use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
+use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNodeRecursion};
 use datafusion::common::{Column, DFSchema, Result};
 use datafusion::logical_expr::expr::{AggregateFunction, InSubquery, WindowFunction};
 use datafusion::logical_expr::utils::split_conjunction;
@@ -41,7 +42,7 @@ pub struct ChooseAlike;
 impl AnalyzerRule for ChooseAlike {
     fn analyze(&self, plan: LogicalPlan, _: &ConfigOptions) -> Result<LogicalPlan> {
         let mut named = Vec::new();
-        plan.apply_with_subqueries(|node| {
+        plan.apply_deep(|node| {
             if matches!(node, LogicalPlan::SubqueryAlias(_)) {
                 count(&mut named, node);
             }
@@ -50,7 +51,7 @@ impl AnalyzerRule for ChooseAlike {
                 count(&mut named, &members);
             }
             if let LogicalPlan::RecursiveQuery(recursion) = node {
-                recursion.recursive_term.apply_with_subqueries(|part| {
+                recursion.recursive_term.apply_deep(|part| {
                     if matches!(part, LogicalPlan::SubqueryAlias(_)) && stands_alone(part)? {
                         count(&mut named, part);
                     }
@@ -95,7 +96,7 @@ type Names = BTreeSet<String>;
 /// The name of every column that `plan` mentions outside the copies of `query`.
 fn names_outside(plan: &LogicalPlan, query: &LogicalPlan) -> Result<Names> {
     let mut names = Names::new();
-    plan.apply_with_subqueries(|node| {
+    plan.apply_deep(|node| {
         if node == query {
             return Ok(TreeNodeRecursion::Jump);
         }
@@ -105,7 +106,7 @@ fn names_outside(plan: &LogicalPlan, query: &LogicalPlan) -> Result<Names> {
             }
             Ok(TreeNodeRecursion::Continue)
         };
-        node.apply_expressions(|expr| expr.apply(&mut note))
+        node.apply_exprs(|expr| expr.apply(&mut note))
     })?;
     Ok(names)
 }
@@ -169,7 +170,7 @@ impl Settler {
         }
         let wanted = place.filter(|_| is_named).map(|at| self.wanted[at].clone());
         let mut below = |it| self.settle(it, within, &read, wanted.as_ref()).map(Transformed::yes);
-        let mut plan = plan.map_subqueries(&mut below)?.data.map_children(&mut below).data()?;
+        let mut plan = plan.map_subplans(&mut below)?.data.map_children(&mut below).data()?;
         if is_repeated {
             plan = self.of_operator(plan, within, &read)?;
         }
@@ -350,7 +351,7 @@ impl Settler {
 /// Whether `plan`, whose ties have been broken, is known to give the same rows each time.
 fn is_settled(plan: &LogicalPlan) -> Result<bool> {
     use LogicalPlan as Plan;
-    let search = plan.apply_with_subqueries(|node| {
+    let search = plan.apply_deep(|node| {
         let is_known = match node {
             _ if is_held(node) => return Ok(TreeNodeRecursion::Jump),
             Plan::Aggregate(it) => {

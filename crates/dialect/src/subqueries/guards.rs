@@ -29,7 +29,8 @@
 //! the `10 / n` of the first example becomes `CASE WHEN (n = 0) IS NOT TRUE THEN 10 / n END`. That changes
 //! its answer only for the rows that ignore it.
 
-use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
+use apiary_exec::tree::Walk;
+use datafusion::common::tree_node::{Transformed, TransformedResult};
 use datafusion::common::{DFSchema, Result};
 use datafusion::logical_expr::utils::{conjunction, split_binary};
 use datafusion::logical_expr::{BinaryExpr, Case, Expr, LogicalPlan, Operator, when};

@@ -10,7 +10,8 @@
 
 use std::sync::Arc;
 
-use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
+use apiary_exec::tree::Walk;
+use datafusion::common::tree_node::{Transformed, TransformedResult};
 use datafusion::common::{Column, DFSchema, JoinType, NullEquality, Result, not_impl_err};
 use datafusion::functions::expr_fn::coalesce;
 use datafusion::logical_expr::expr::WindowFunction;

@@ -10,11 +10,12 @@ use std::fmt;
 use std::hash::{Hash, Hasher};
 use std::sync::Arc;
 
+use apiary_exec::tree::{PlanWalk, Walk};
 use arrow::array::RecordBatch;
 use async_trait::async_trait;
 use datafusion::catalog::Session;
 use datafusion::common::runtime::SpawnedTask;
-use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
+use datafusion::common::tree_node::TreeNodeRecursion;
 use datafusion::common::utils::memory::get_record_batch_memory_size;
 use datafusion::common::{DFSchemaRef, DataFusionError, Result};
 use datafusion::execution::memory_pool::{MemoryConsumer, MemoryLimit, MemoryReservation};
@@ -46,7 +47,7 @@ const PART_OF_MEMORY: usize = 16;
 /// `plan`, made to have the same rows wherever it is copied to.
 pub(super) fn repeatable(plan: LogicalPlan, name: String) -> Result<LogicalPlan> {
     let (mut may_vary, mut operators) = (false, 0);
-    plan.apply_with_subqueries(|node| {
+    plan.apply_deep(|node| {
         may_vary |= is_arbitrary(node)?;
         operators += 1;
         Ok(if is_held(node) { TreeNodeRecursion::Jump } else { TreeNodeRecursion::Continue })

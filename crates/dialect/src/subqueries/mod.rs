@@ -48,10 +48,11 @@ mod values;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use apiary_exec::tree::{PlanWalk, Walk};
 use arrow::array::AsArray;
 use arrow::datatypes::{DataType, Int64Type};
 use datafusion::common::config::ConfigOptions;
-use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
+use datafusion::common::tree_node::{Transformed, TransformedResult};
 use datafusion::common::{
     Column, DFSchema, JoinType, Result, ScalarValue, TableReference, exec_err, not_impl_err,
 };
@@ -78,11 +79,10 @@ pub struct Decorrelate;
 impl AnalyzerRule for Decorrelate {
     fn analyze(&self, plan: LogicalPlan, _: &ConfigOptions) -> Result<LogicalPlan> {
         let mut names = Names::default();
-        let plan = plan.transform_up_with_subqueries(guards::copy_inwards)?.data;
-        let plan =
-            plan.transform_up_with_subqueries(|node| conditions::of_join(node, &mut names))?.data;
+        let plan = plan.transform_up_deep(guards::copy_inwards)?.data;
+        let plan = plan.transform_up_deep(|node| conditions::of_join(node, &mut names))?.data;
         // From the top, so that the outer query of a subquery never has one of its own.
-        let plan = plan.transform_down_with_subqueries(|node| match node {
+        let plan = plan.transform_down_deep(|node| match node {
             LogicalPlan::Filter(filter) if has_work_below(&filter)? => {
                 filter_first(filter)?.transform_data(|node| in_expressions(node, &mut names))
             }
@@ -192,7 +192,7 @@ fn in_expressions(node: LogicalPlan, names: &mut Names) -> Result<Transformed<Lo
     };
     let mut host = Host { outer: input.clone(), joins: Vec::new(), names };
     let (original, preserver) = (node.clone(), NamePreserver::new(&node));
-    let node = node.map_expressions(|expr| {
+    let node = node.map_exprs(|expr| {
         let name = preserver.save(&expr);
         let expr = expr.transform_up(|expr| match simple::is_simple(&expr, &original)? {
             true => Ok(Transformed::no(expr)),

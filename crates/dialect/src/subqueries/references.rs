@@ -5,7 +5,8 @@
 
 use std::sync::Arc;
 
-use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
+use apiary_exec::tree::{PlanWalk, Walk};
+use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNodeRecursion};
 use datafusion::common::{Column, DFSchema, Result};
 use datafusion::logical_expr::expr_rewriter::NamePreserver;
 use datafusion::logical_expr::{Expr, LogicalPlan, Subquery};
@@ -36,7 +37,7 @@ pub(super) fn set_subquery(expr: &mut Expr, plan: LogicalPlan) {
 /// The parts of the expressions of `node` that are `wanted`.
 fn parts_of(node: &LogicalPlan, wanted: impl Fn(&Expr) -> bool) -> Vec<Expr> {
     let mut parts = Vec::new();
-    let visited = node.apply_expressions(|expr| {
+    let visited = node.apply_exprs(|expr| {
         expr.apply(|part| {
             parts.extend(wanted(part).then(|| part.clone()));
             Ok(TreeNodeRecursion::Continue)
@@ -175,7 +176,7 @@ fn rename(node: LogicalPlan, bindings: &Bindings, stays_outer: bool) -> Result<L
             None => Transformed::no(expr),
         })
     };
-    let node = node.map_expressions(|expr| {
+    let node = node.map_exprs(|expr| {
         let name = names.save(&expr);
         Ok(expr.transform_up(renamed)?.update_data(|expr| name.restore(expr)))
     });

@@ -12,8 +12,9 @@
 
 use std::collections::{BTreeSet, HashMap};
 
+use apiary_exec::tree::{PlanWalk, Walk};
 use datafusion::common::config::ConfigOptions;
-use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
+use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNodeRecursion};
 use datafusion::common::{Column, DFSchema, Result};
 use datafusion::datasource::cte_worktable::CteWorkTable;
 use datafusion::datasource::source_as_provider;
@@ -66,7 +67,7 @@ impl AnalyzerRule for ShareTotals {
 fn share(plan: LogicalPlan, shared: &[(LogicalPlan, LogicalPlan)]) -> Result<LogicalPlan> {
     let result = shared.iter().find(|(total, _)| *total == plan).map(|(_, result)| result);
     let below = |it| share(it, shared).map(Transformed::yes);
-    let plan = plan.map_subqueries(below)?.data.map_children(below).data()?;
+    let plan = plan.map_subplans(below)?.data.map_children(below).data()?;
     match result {
         Some(result) => result.with_new_exprs(Vec::new(), vec![plan]),
         None => Ok(plan),
@@ -81,7 +82,7 @@ pub(super) fn is_one_query(total: &LogicalPlan) -> Result<bool> {
 /// Whether `plan` reads neither an outer query nor a round of a recursion that encloses it.
 pub(super) fn stands_alone(plan: &LogicalPlan) -> Result<bool> {
     let (mut recursions, mut is_of_a_round) = (Vec::new(), false);
-    plan.apply_with_subqueries(|node| {
+    plan.apply_deep(|node| {
         match node {
             LogicalPlan::RecursiveQuery(it) => recursions.push(it.name.clone()),
             LogicalPlan::TableScan(scan)
@@ -119,7 +120,7 @@ impl Search {
             inputs.push(self.of_columns(input));
         }
         let mut subqueries = Vec::new();
-        node.apply_subqueries(|subquery| {
+        node.apply_subplans(|subquery| {
             self.visit(subquery)?;
             subqueries.push((subquery.inputs()[0].clone(), self.of_columns(subquery)));
             // The names of a subquery end with it.
@@ -241,7 +242,7 @@ impl Scope<'_> {
         }
         // A last digit hardly matters to `today < yesterday - 2`.
         let is_formula = |it: &Expr| matches!(it, Expr::BinaryExpr(_));
-        node.apply_expressions(|expr| {
+        node.apply_exprs(|expr| {
             expr.apply(|part| {
                 compared.extend(match part {
                     Expr::BinaryExpr(BinaryExpr { left, op, right })

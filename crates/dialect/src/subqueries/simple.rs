@@ -4,8 +4,8 @@
 //! operators that treat each row by itself, and, if they are equalities, past one grand total. Such
 //! a join needs no list of the outer query's values, which makes it the better plan.
 
+use apiary_exec::tree::Walk;
 use arrow::datatypes::DataType;
-use datafusion::common::tree_node::TreeNode;
 use datafusion::common::{DFSchema, JoinType, Result};
 use datafusion::logical_expr::utils::{split_binary, split_conjunction};
 use datafusion::logical_expr::{Distinct, Expr, ExprSchemable, Join, LogicalPlan, Operator};

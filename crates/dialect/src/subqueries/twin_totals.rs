@@ -7,7 +7,8 @@
 
 use std::sync::Arc;
 
-use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
+use apiary_exec::tree::{PlanWalk, Walk};
+use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNodeRecursion};
 use datafusion::common::{Column, Result};
 use datafusion::functions_aggregate::count::count_all;
 use datafusion::logical_expr::{Aggregate, Expr, Filter, LogicalPlan, Projection};
@@ -34,7 +35,7 @@ pub(super) fn unite(plan: LogicalPlan, groups: &LogicalPlan) -> Result<LogicalPl
         _ => Result::<_>::Ok(None),
     };
     let mut calls = Vec::new();
-    plan.apply_with_subqueries(|node| {
+    plan.apply_deep(|node| {
         for call in as_twin(node)?.into_iter().flat_map(|it| it.aggr_expr).map(Expr::unalias) {
             if !calls.contains(&call) {
                 calls.push(call);
@@ -63,7 +64,7 @@ pub(super) fn unite(plan: LogicalPlan, groups: &LogicalPlan) -> Result<LogicalPl
         let outputs = Projection::try_new(outputs.collect(), Arc::new(united.clone()))?;
         Ok(Transformed::yes(LogicalPlan::Projection(outputs)))
     };
-    plan.transform_up_with_subqueries(replace).data()
+    plan.transform_up_deep(replace).data()
 }
 
 /// `total` in terms of its table's own name, unless it is no aggregate or has grouping sets.

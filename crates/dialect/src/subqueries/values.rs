@@ -35,9 +35,10 @@
 
 use std::sync::Arc;
 
+use apiary_exec::tree::{PlanWalk, Walk};
 use datafusion::common::Result;
 use datafusion::common::config::ConfigOptions;
-use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
+use datafusion::common::tree_node::{Transformed, TransformedResult};
 use datafusion::functions_aggregate::expr_fn::{count, first_value};
 use datafusion::logical_expr::{
     Expr, LogicalPlan, LogicalPlanBuilder, Subquery, Union, Values, ident, lit, when,
@@ -56,7 +57,7 @@ impl AnalyzerRule for MendValueSubqueries {
     fn analyze(&self, plan: LogicalPlan, _: &ConfigOptions) -> Result<LogicalPlan> {
         // Once a value can be NULL, so may the columns of every operator that is visited later.
         let mut has_changed = false;
-        let mended = plan.transform_up_with_subqueries(|node| {
+        let mended = plan.transform_up_deep(|node| {
             let node =
                 rewrite::expressions(node, is_misjudged, |expr, _| expr.transform_up(as_nullable))?;
             let node = node.transform_data(|node| match &node {

@@ -1,6 +1,7 @@
 //! The conditions that every row of a plan is known to have met.
 
-use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
+use apiary_exec::tree::Walk;
+use datafusion::common::tree_node::{Transformed, TransformedResult};
 use datafusion::common::{DFSchema, JoinType, Result};
 use datafusion::logical_expr::utils::split_conjunction;
 use datafusion::logical_expr::{Expr, LogicalPlan};

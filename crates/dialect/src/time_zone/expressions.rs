@@ -2,10 +2,11 @@
 
 use std::sync::Arc;
 
+use apiary_exec::tree::Walk;
 use arrow::datatypes::DataType::{self, Date32, Timestamp, Utf8};
 use arrow::datatypes::Field;
 use arrow::datatypes::TimeUnit::Microsecond;
-use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
+use datafusion::common::tree_node::{Transformed, TreeNodeRecursion};
 use datafusion::common::utils::{base_type, coerced_type_with_base_type_only};
 use datafusion::common::{DFSchema, Result, ScalarValue};
 use datafusion::execution::SessionState;

@@ -13,12 +13,13 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use apiary_exec::runtime::cancel;
+use apiary_exec::tree::{PlanWalk, Walk};
 use arrow::array::{ArrayRef, AsArray, TimestampMicrosecondArray};
 use arrow::compute::kernels::cast_utils::parse_interval_month_day_nano;
 use arrow::compute::{cast, filter};
 use arrow::datatypes::{FieldRef, IntervalMonthDayNano, Schema};
 use datafusion::common::config::ConfigOptions;
-use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
+use datafusion::common::tree_node::{Transformed, TransformedResult};
 use datafusion::common::{DFSchema, Result, ScalarValue};
 use datafusion::logical_expr::expr::{WindowFunction, WindowFunctionParams};
 use datafusion::logical_expr::function::{PartitionEvaluatorArgs, WindowUDFFieldArgs};
@@ -85,7 +86,7 @@ impl AnalyzerRule for FindFramesInZone {
             }
             _ => Ok(Transformed::no(node)),
         };
-        plan.transform_up_with_subqueries(of_node).data()
+        plan.transform_up_deep(of_node).data()
     }
 
     fn name(&self) -> &str {

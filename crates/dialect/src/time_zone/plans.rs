@@ -7,8 +7,9 @@ use std::cell::RefCell;
 use std::collections::HashMap;
 use std::sync::Arc;
 
+use apiary_exec::tree::{PlanWalk, Walk};
 use arrow::datatypes::{DataType, FieldRef, TimeUnit};
-use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
+use datafusion::common::tree_node::{Transformed, TreeNodeRecursion};
 use datafusion::common::utils::base_type;
 use datafusion::common::{Column, DFSchema, DFSchemaRef, Result};
 use datafusion::execution::SessionState;
@@ -37,7 +38,7 @@ pub fn localize(
             false => TreeNodeRecursion::Continue,
         })
     };
-    if zone.is_utc() && plan.apply_with_subqueries(is_affected)? != TreeNodeRecursion::Stop {
+    if zone.is_utc() && plan.apply_deep(is_affected)? != TreeNodeRecursion::Stop {
         // The plan stays as it is, but a connection must be told which of its times have no zone.
         let mut types = plan.schema().fields().iter().map(|it| base_type(it.data_type()));
         let meanings = match zone.is_set() && types.any(|it| it.is_temporal() || it.is_null()) {

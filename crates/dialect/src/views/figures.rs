@@ -12,9 +12,10 @@
 
 use std::sync::Arc;
 
+use apiary_exec::tree::{PlanWalk, Walk};
 use arrow::datatypes::DataType;
 use datafusion::common::config::ConfigOptions;
-use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
+use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNodeRecursion};
 use datafusion::common::{Column, Result, ScalarValue, not_impl_err};
 use datafusion::logical_expr::utils::grouping_set_to_exprlist;
 use datafusion::logical_expr::{Aggregate, Expr, LogicalPlan, Projection, cast, lit};
@@ -31,7 +32,7 @@ pub(crate) fn merge(plan: LogicalPlan, options: &ConfigOptions) -> Result<Logica
     if !any_node(&plan, |it| parts_of(it).is_some())? {
         return Ok(plan);
     }
-    let merged = plan.transform_up_with_subqueries(|node| match parts_of(&node) {
+    let merged = plan.transform_up_deep(|node| match parts_of(&node) {
         Some([query, live, merged]) => {
             let columns = merged.schema().columns().into_iter().enumerate();
             let figures = columns.filter_map(|(at, column)| Some((source_of(live, at)?, column)));

@@ -5,7 +5,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
+use apiary_exec::tree::{PlanWalk, Walk};
+use datafusion::common::tree_node::{Transformed, TreeNodeRecursion};
 use datafusion::common::{Result, ScalarValue, plan_err};
 use datafusion::logical_expr::planner::RawBinaryExpr;
 use datafusion::logical_expr::{Expr, LogicalPlan, Projection, lit};
@@ -38,7 +39,7 @@ pub(crate) fn plan(raw: &RawBinaryExpr) -> Option<Expr> {
 
 /// Fails if a view in `plan` depends on a stand-in.
 pub(crate) fn check(plan: &LogicalPlan) -> Result<()> {
-    let search = plan.apply_with_subqueries(|node| {
+    let search = plan.apply_deep(|node| {
         let Some((view, _)) = name_of(node).and_then(|it| it.rsplit_once(MARK)) else {
             return Ok(TreeNodeRecursion::Continue);
         };
@@ -55,7 +56,7 @@ pub(crate) fn check(plan: &LogicalPlan) -> Result<()> {
 /// The columns of its tables without which a view that has this `plan` would fail.
 pub fn columns_needed_by(plan: LogicalPlan) -> Result<BTreeSet<String>> {
     let mut needed = BTreeSet::new();
-    pruned(plan)?.apply_with_subqueries(|node| {
+    pruned(plan)?.apply_deep(|node| {
         if let LogicalPlan::TableScan(scan) = node {
             needed.extend(scan.projected_schema.fields().iter().map(|it| it.name().clone()));
         }
@@ -74,9 +75,9 @@ fn pruned(plan: LogicalPlan) -> Result<LogicalPlan> {
     };
     let prune = |plan| OptimizeProjections::new().rewrite(plan, &OptimizerContext::new());
     // By itself that rule passes over correlated subqueries.
-    let plan = plan.transform_up_with_subqueries(|node| {
-        let node = node.map_expressions(|it| it.transform_up(without_columns))?;
-        node.transform_data(|it| it.map_subqueries(|it| it.map_children(prune)))
+    let plan = plan.transform_up_deep(|node| {
+        let node = node.map_exprs(|it| it.transform_up(without_columns))?;
+        node.transform_data(|it| it.map_subplans(|it| it.map_children(prune)))
     })?;
     Ok(prune(plan.data)?.data)
 }
@@ -90,6 +91,6 @@ fn first_in(plan: &LogicalPlan) -> Result<Option<String>> {
         }
         Ok(if found.is_some() { TreeNodeRecursion::Stop } else { TreeNodeRecursion::Continue })
     };
-    plan.apply_with_subqueries(|node| node.apply_expressions(|it| it.apply(&mut look)))?;
+    plan.apply_deep(|node| node.apply_exprs(|it| it.apply(&mut look)))?;
     Ok(found)
 }

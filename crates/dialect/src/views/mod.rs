@@ -7,6 +7,7 @@
 pub mod figures;
 pub mod missing;
 
+use apiary_exec::tree::PlanWalk;
 use datafusion::common::Result;
 use datafusion::common::tree_node::TreeNodeRecursion;
 use datafusion::logical_expr::LogicalPlan;
@@ -36,7 +37,7 @@ fn name_of(node: &LogicalPlan) -> Option<&str> {
 }
 
 fn any_node(plan: &LogicalPlan, test: impl Fn(&LogicalPlan) -> bool) -> Result<bool> {
-    let search = plan.apply_with_subqueries(|node| {
+    let search = plan.apply_deep(|node| {
         Ok(if test(node) { TreeNodeRecursion::Stop } else { TreeNodeRecursion::Continue })
     });
     Ok(search? == TreeNodeRecursion::Stop)

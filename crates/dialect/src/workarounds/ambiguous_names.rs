@@ -13,7 +13,8 @@
 use std::convert::Infallible;
 use std::ops::ControlFlow;
 
-use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
+use apiary_exec::tree::{PlanWalk, Walk};
+use datafusion::common::tree_node::TreeNodeRecursion;
 use datafusion::common::{Column, DFSchema, Location, Result, Span, plan_err};
 use datafusion::logical_expr::planner::{ExprPlanner, PlannerResult, RawDictionaryExpr};
 use datafusion::logical_expr::{Expr, LogicalPlan};
@@ -49,7 +50,7 @@ fn add_suspects(
     found: &mut Vec<Column>,
 ) -> Result<TreeNodeRecursion> {
     let scopes = [&[node], enclosing].concat();
-    node.apply_expressions(|value| {
+    node.apply_exprs(|value| {
         value.apply(|part| {
             match (part, node) {
                 (Expr::OuterReferenceColumn(_, column), _) if is_hidden(column, &scopes) => {
@@ -63,7 +64,7 @@ fn add_suspects(
             Ok(TreeNodeRecursion::Continue)
         })
     })?;
-    node.apply_subqueries(|subquery| add_suspects(subquery, &scopes, found))?;
+    node.apply_subplans(|subquery| add_suspects(subquery, &scopes, found))?;
     node.apply_children(|input| add_suspects(input, enclosing, found))
 }
 

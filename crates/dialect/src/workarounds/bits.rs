@@ -22,8 +22,9 @@
 //! And it makes a whole number of a fraction.
 
 use apiary_exec::error::Error;
+use apiary_exec::tree::Walk;
 use arrow::datatypes::DataType::{self, Decimal128};
-use datafusion::common::tree_node::{Transformed, TreeNode};
+use datafusion::common::tree_node::Transformed;
 use datafusion::common::{DFSchema, Result, ScalarValue};
 use datafusion::functions::expr_fn::nullif;
 use datafusion::logical_expr::Operator::{

@@ -17,13 +17,14 @@
 //! such casts become calls of a function that it cannot see through, as do those that need
 //! [our own conversion](super::conversions).
 
+use apiary_exec::tree::{PlanWalk, Walk};
 use arrow::compute::CastOptions;
 use arrow::datatypes::DataType::{self, Date32, Decimal32, Decimal64, Decimal128, Timestamp};
 use arrow::datatypes::TimeUnit::Microsecond;
 use arrow::datatypes::{Field, FieldRef};
 use datafusion::common::config::ConfigOptions;
 use datafusion::common::format::DEFAULT_CAST_OPTIONS;
-use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
+use datafusion::common::tree_node::{Transformed, TransformedResult};
 use datafusion::common::{DFSchema, Result, ScalarValue};
 use datafusion::logical_expr::{
     Cast, ColumnarValue, Expr, ExprSchemable, LogicalPlan, ReturnFieldArgs, ScalarFunctionArgs,
@@ -56,7 +57,7 @@ impl AnalyzerRule for KeepLossyCasts {
                 false => Ok(as_call(it, schema)),
             })
         };
-        plan.transform_up_with_subqueries(|node| rewrite::expressions(node, is_cast, amend)).data()
+        plan.transform_up_deep(|node| rewrite::expressions(node, is_cast, amend)).data()
     }
 }
 

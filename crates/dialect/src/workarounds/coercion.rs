@@ -32,13 +32,14 @@
 
 use std::sync::Arc;
 
+use apiary_exec::tree::{PlanWalk, Walk};
 use arrow::datatypes::DataType::{
     self, Boolean, Date32, Decimal128, Duration, Float32, Float64, Interval, List, Timestamp,
 };
 use arrow::datatypes::Field;
 use arrow::datatypes::IntervalUnit::MonthDayNano;
 use arrow::datatypes::TimeUnit::{Microsecond, Nanosecond, Second};
-use datafusion::common::tree_node::{Transformed, TreeNode};
+use datafusion::common::tree_node::Transformed;
 use datafusion::common::utils::{base_type, coerced_type_with_base_type_only};
 use datafusion::common::{DFSchema, DFSchemaRef, Result, ScalarValue};
 use datafusion::logical_expr::binary::type_union_coercion;
@@ -96,7 +97,7 @@ impl Chooser {
             Ok(Transformed::yes(input))
         })?;
         self.outer.append(&mut inputs);
-        let node = node.data.map_subqueries(|it| self.choose(it).map(Transformed::yes))?;
+        let node = node.data.map_subplans(|it| self.choose(it).map(Transformed::yes))?;
         self.outer.truncate(depth);
         self.of_operator(node.data)
     }

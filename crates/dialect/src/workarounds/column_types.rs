@@ -19,6 +19,7 @@
 
 use std::sync::Arc;
 
+use apiary_exec::tree::PlanWalk;
 use arrow::datatypes::DataType::{self, Decimal128, Float64};
 use arrow::datatypes::{DECIMAL128_MAX_PRECISION, Field, Schema};
 use datafusion::common::tree_node::TreeNodeRecursion::{Continue, Jump, Stop};
@@ -170,7 +171,7 @@ pub(super) fn of_recursion(chooser: &mut Chooser, query: RecursiveQuery) -> Resu
 }
 
 fn has_recursion(plan: &LogicalPlan) -> bool {
-    let search = plan.apply_with_subqueries(|node| {
+    let search = plan.apply_deep(|node| {
         Ok(if matches!(node, LogicalPlan::RecursiveQuery(_)) { Stop } else { Continue })
     });
     !matches!(search, Ok(Continue))
@@ -178,7 +179,7 @@ fn has_recursion(plan: &LogicalPlan) -> bool {
 
 /// `step`, reading rows of these `types` from the recursion called `name`.
 fn with_work_table(step: LogicalPlan, name: &str, types: &[DataType]) -> Result<LogicalPlan> {
-    let retyped = step.transform_down_with_subqueries(|node| {
+    let retyped = step.transform_down_deep(|node| {
         let scan = match &node {
             LogicalPlan::TableScan(scan) if scan.table_name.table() == name => scan,
             LogicalPlan::RecursiveQuery(inner) if inner.name == name => {

@@ -12,7 +12,8 @@
 //! Such a constant need not have been written. The value of a subquery or of a joined row is put in
 //! its place when it is known, so this is done each time that a condition is simplified.
 
-use datafusion::common::tree_node::{Transformed, TreeNode};
+use apiary_exec::tree::Walk;
+use datafusion::common::tree_node::Transformed;
 use datafusion::common::{DFSchema, Result};
 use datafusion::logical_expr::{Expr, ExprSchemable, Operator, cast};
 

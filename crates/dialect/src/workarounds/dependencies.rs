@@ -32,7 +32,8 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
-use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
+use apiary_exec::tree::{PlanWalk, Walk};
+use datafusion::common::tree_node::{Transformed, TreeNodeRecursion};
 use datafusion::common::{DFSchema, DFSchemaRef, FunctionalDependencies, Result};
 use datafusion::logical_expr::planner::{
     PlannedRelation, RelationPlanner, RelationPlannerContext, RelationPlanning,
@@ -82,7 +83,7 @@ impl OptimizerRule for ForgetDependencies {
         // A rule is given either one operator at a time, or the whole plan.
         let plan = match self.apply_order() {
             Some(_) => plan.map_children(forget)?,
-            None => plan.transform_down_with_subqueries(forget)?,
+            None => plan.transform_down_deep(forget)?,
         };
         self.0.rewrite(plan.data, config)
     }
@@ -90,8 +91,8 @@ impl OptimizerRule for ForgetDependencies {
 
 /// Whether `plan` calls a function such as `random()`.
 pub fn draws_values(plan: &LogicalPlan) -> Result<bool> {
-    let search = plan.apply_with_subqueries(|node| {
-        node.apply_expressions(|expr| match expr.is_volatile() {
+    let search = plan.apply_deep(|node| {
+        node.apply_exprs(|expr| match expr.is_volatile() {
             true => Ok(TreeNodeRecursion::Stop),
             false => Ok(TreeNodeRecursion::Continue),
         })

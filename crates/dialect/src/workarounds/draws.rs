@@ -37,11 +37,12 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use apiary_exec::tree::{PlanWalk, Walk};
 use arrow::array::ArrayRef;
 use arrow::compute::is_not_null;
 use arrow::compute::kernels::zip::zip;
 use datafusion::common::config::ConfigOptions;
-use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
+use datafusion::common::tree_node::{Transformed, TransformedResult};
 use datafusion::common::{Column, DFSchema, Result, not_impl_err};
 use datafusion::logical_expr::{
     Distinct, DistinctOn, Expr, ExprSchemable, LogicalPlan, Projection, Unnest, ident,
@@ -57,11 +58,11 @@ pub struct DrawForEachRow;
 
 impl AnalyzerRule for DrawForEachRow {
     fn analyze(&self, plan: LogicalPlan, _: &ConfigOptions) -> Result<LogicalPlan> {
-        let plan = plan.transform_up_with_subqueries(|node| match node {
+        let plan = plan.transform_up_deep(|node| match node {
             LogicalPlan::Distinct(Distinct::On(distinct)) => draw_beforehand(distinct),
             node => Ok(Transformed::no(node)),
         });
-        let rewritten = plan?.data.transform_up_with_subqueries(|node| match node {
+        let rewritten = plan?.data.transform_up_deep(|node| match node {
             LogicalPlan::Unnest(unnest) => draw_afterwards(unnest),
             node => rewrite::expressions(node, Expr::is_volatile_node, |expr, schema| {
                 expr.transform_up(|part| draw_once(part, schema))

@@ -34,9 +34,10 @@
 //! 9000
 //! ```
 
+use apiary_exec::tree::{PlanWalk, Walk};
 use arrow::datatypes::DataType;
 use datafusion::common::config::ConfigOptions;
-use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
+use datafusion::common::tree_node::{Transformed, TransformedResult};
 use datafusion::common::{DFSchema, Result};
 use datafusion::logical_expr::{
     BinaryExpr, Cast, Expr, ExprSchemable, LogicalPlan, Operator, SortExpr, cast, when,
@@ -71,7 +72,7 @@ impl AnalyzerRule for KeepGuards {
             Expr::WindowFunction(call) => call.params.filter.is_some(),
             other => matches!(other, Expr::Case(_) | Expr::InSubquery(_)),
         };
-        let rewritten = plan.transform_up_with_subqueries(|node| {
+        let rewritten = plan.transform_up_deep(|node| {
             let is_condition = matches!(node, LogicalPlan::Join(_) | LogicalPlan::Filter(_));
             rewrite::expressions(node, has_guard, |expr, input| {
                 expr.transform_up(|part| match part {

@@ -23,8 +23,9 @@
 //! It turns that test into `random() * 10 >= 3 AND random() * 10 < 4`, which draws twice. It can do the like to
 //! any formula that is compared with a constant, so one that draws is put out of its sight.
 
+use apiary_exec::tree::Walk;
 use arrow::datatypes::DataType;
-use datafusion::common::tree_node::{Transformed, TreeNode};
+use datafusion::common::tree_node::Transformed;
 use datafusion::common::{DFSchema, Result, ScalarValue};
 use datafusion::functions::expr_fn::nullif;
 use datafusion::logical_expr::Operator::{

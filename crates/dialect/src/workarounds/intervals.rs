@@ -26,6 +26,7 @@
 
 use std::sync::Arc;
 
+use apiary_exec::tree::{PlanWalk, Walk};
 use arrow::array::{Array, ArrayData, ArrayRef, AsArray, IntervalMonthDayNanoArray, make_array};
 use arrow::compute::kernels::numeric::add;
 use arrow::datatypes::DataType::{
@@ -36,7 +37,7 @@ use arrow::datatypes::{
     Field, FieldRef, Int64Type, IntervalMonthDayNano, IntervalMonthDayNanoType, TimeUnit,
 };
 use datafusion::common::config::ConfigOptions;
-use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
+use datafusion::common::tree_node::{Transformed, TransformedResult};
 use datafusion::common::{DFSchema, Result, ScalarValue, exec_datafusion_err, exec_err};
 use datafusion::functions_aggregate::expr_fn::first_value;
 use datafusion::logical_expr::expr::InSubquery;
@@ -61,7 +62,7 @@ pub struct CompareByLength;
 
 impl AnalyzerRule for CompareByLength {
     fn analyze(&self, plan: LogicalPlan, _: &ConfigOptions) -> Result<LogicalPlan> {
-        let rewritten = plan.transform_up_with_subqueries(|mut node| {
+        let rewritten = plan.transform_up_deep(|mut node| {
             let schema = merge_schema(&node.inputs());
             let keys = match &mut node {
                 LogicalPlan::Distinct(Distinct::On(distinct)) => {
@@ -87,7 +88,7 @@ impl AnalyzerRule for CompareByLength {
 
 fn restate_expressions(node: LogicalPlan, schema: &DFSchema) -> Result<Transformed<LogicalPlan>> {
     let names = NamePreserver::new(&node);
-    node.map_expressions(|expr| {
+    node.map_exprs(|expr| {
         let name = names.save(&expr);
         let expr = expr.transform_up(|expr| restate_operands(expr, schema))?;
         Ok(expr.update_data(|expr| name.restore(expr)))

@@ -20,8 +20,9 @@
 use std::sync::Arc;
 
 use apiary_exec::error::Error;
+use apiary_exec::tree::{PlanWalk, Walk};
 use datafusion::common::config::ConfigOptions;
-use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
+use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNodeRecursion};
 use datafusion::common::{Column, Result, ScalarValue};
 use datafusion::logical_expr::expr::{Exists, InSubquery};
 use datafusion::logical_expr::{Expr, LogicalPlan, LogicalPlanBuilder, Operator, Subquery, lit};
@@ -35,9 +36,9 @@ pub struct SpellOutUnknowns;
 
 impl AnalyzerRule for SpellOutUnknowns {
     fn analyze(&self, plan: LogicalPlan, _: &ConfigOptions) -> Result<LogicalPlan> {
-        let rewritten = plan.transform_up_with_subqueries(|node| match node {
+        let rewritten = plan.transform_up_deep(|node| match node {
             LogicalPlan::Filter(_) | LogicalPlan::Join(_) => {
-                node.map_expressions(|condition| amend(condition, true))
+                node.map_exprs(|condition| amend(condition, true))
             }
             other => Ok(Transformed::no(other)),
         });
@@ -137,7 +138,7 @@ fn with_named_cast(subquery: &Subquery) -> Result<Option<Subquery>> {
 /// Refuses what cannot be spelled out rightly, or within bounds.
 fn check(test: &InSubquery) -> Result<()> {
     let mut operators = 0;
-    test.subquery.subquery.apply_with_subqueries(|_| {
+    test.subquery.subquery.apply_deep(|_| {
         operators += 1;
         Ok(TreeNodeRecursion::Continue)
     })?;

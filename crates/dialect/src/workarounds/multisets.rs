@@ -10,6 +10,7 @@
 //! It plans them as joins that ask only whether a row occurs on the right, not how often. So we
 //! number the copies of each row on both sides, and the third copy matches only a third copy.
 
+use apiary_exec::tree::PlanWalk;
 use datafusion::common::config::ConfigOptions;
 use datafusion::common::tree_node::Transformed;
 use datafusion::common::{JoinType, NullEquality, Result};
@@ -28,7 +29,7 @@ pub struct MatchCopies;
 
 impl AnalyzerRule for MatchCopies {
     fn analyze(&self, plan: LogicalPlan, _: &ConfigOptions) -> Result<LogicalPlan> {
-        let plan = plan.transform_up_with_subqueries(|node| match node {
+        let plan = plan.transform_up_deep(|node| match node {
             LogicalPlan::Join(join) if must_count(&join) => {
                 match_copies(join).map(Transformed::yes)
             }

@@ -14,7 +14,8 @@ use std::collections::BTreeMap;
 use std::ops::ControlFlow;
 use std::sync::Arc;
 
-use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
+use apiary_exec::tree::{PlanWalk, Walk};
+use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNodeRecursion};
 use datafusion::common::{DFSchema, Result};
 use datafusion::logical_expr::planner::RawBinaryExpr;
 use datafusion::logical_expr::{Expr, LogicalPlan, Projection, ident};
@@ -73,7 +74,7 @@ pub(super) fn plan(raw: &RawBinaryExpr) -> Option<Expr> {
 /// `plan` without its marks, and with each marked formula worked out once.
 pub(crate) fn with_columns(plan: LogicalPlan) -> Result<LogicalPlan> {
     let mut has_drawn = false;
-    let rewritten = plan.transform_up_with_subqueries(|mut node| {
+    let rewritten = plan.transform_up_deep(|mut node| {
         match &mut node {
             LogicalPlan::Filter(it) => {
                 has_drawn |= draw(std::slice::from_ref(&it.predicate), &mut it.input)?

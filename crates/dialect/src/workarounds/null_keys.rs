@@ -21,7 +21,8 @@
 
 use std::sync::Arc;
 
-use datafusion::common::tree_node::{Transformed, TreeNode};
+use apiary_exec::tree::{PlanWalk, Walk};
+use datafusion::common::tree_node::Transformed;
 use datafusion::common::{JoinType, NullEquality, Result};
 use datafusion::logical_expr::{Join, LogicalPlan, Projection};
 use datafusion::optimizer::{ApplyOrder, OptimizerConfig, OptimizerRule};
@@ -63,8 +64,7 @@ impl OptimizerRule for KeepNullKeys {
                 self.0.rewrite(plan, config)
             };
         }
-        plan.transform_up_with_subqueries(set_apart)?
-            .transform_data(|it| self.0.rewrite(it, config))
+        plan.transform_up_deep(set_apart)?.transform_data(|it| self.0.rewrite(it, config))
     }
 }
 

@@ -13,10 +13,11 @@
 use std::sync::Arc;
 
 use apiary_exec::error::Error;
+use apiary_exec::tree::{PlanWalk, Walk};
 use arrow::datatypes::DataType::{self, Date32, Date64, List, Time32, Time64, Timestamp};
 use datafusion::common::Result;
 use datafusion::common::config::ConfigOptions;
-use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
+use datafusion::common::tree_node::TreeNodeRecursion;
 use datafusion::logical_expr::utils::merge_schema;
 use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan};
 use datafusion::optimizer::AnalyzerRule;
@@ -73,9 +74,9 @@ fn makes_a_decimal(from: &mut dyn FnMut() -> Result<DataType>, to: &DataType) ->
 /// How many casts pass `test`.
 fn casts(plan: &LogicalPlan, test: Test) -> Result<usize> {
     let mut count = 0;
-    plan.apply_with_subqueries(|node| {
+    plan.apply_deep(|node| {
         let mut schema = None;
-        node.apply_expressions(|expr| {
+        node.apply_exprs(|expr| {
             expr.apply(|expr| {
                 if let Expr::Cast(cast) = expr {
                     let columns = || merge_schema(&node.inputs());

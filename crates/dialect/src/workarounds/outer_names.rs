@@ -29,7 +29,8 @@ use std::convert::Infallible;
 use std::ops::ControlFlow;
 use std::sync::Arc;
 
-use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
+use apiary_exec::tree::{PlanWalk, Walk};
+use datafusion::common::tree_node::TreeNodeRecursion;
 use datafusion::common::{DataFusionError, Result, Spans};
 use datafusion::logical_expr::utils::merge_schema;
 use datafusion::logical_expr::{
@@ -64,7 +65,7 @@ pub(super) fn check_fields(node: &LogicalPlan) -> Result<TreeNodeRecursion> {
         }
         _ => Ok(TreeNodeRecursion::Continue),
     };
-    node.apply_expressions(|expr| expr.apply(check))
+    node.apply_exprs(|expr| expr.apply(check))
 }
 
 /// Puts the schema before each `a.b` in which `a` is the name of one of the statement's tables.

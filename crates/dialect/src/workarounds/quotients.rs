@@ -11,8 +11,9 @@
 //! their integer types, which are quick and which clients expect, and are divided as doubles. A number in quotes,
 //! or a parameter without a type, may have a fraction beside them.
 
+use apiary_exec::tree::{PlanWalk, Walk};
 use arrow::datatypes::DataType;
-use datafusion::common::tree_node::{Transformed, TreeNode};
+use datafusion::common::tree_node::Transformed;
 use datafusion::common::utils::base_type;
 use datafusion::common::{DFSchema, Result};
 use datafusion::logical_expr::{
@@ -43,7 +44,7 @@ fn amend_each(
     amend: fn(Expr, &Inputs, &DFSchema) -> Transformed<Expr>,
 ) -> Result<Transformed<LogicalPlan>> {
     let outer = outer_kinds(&plan, is_candidate)?;
-    plan.transform_up_with_subqueries(|node| {
+    plan.transform_up_deep(|node| {
         if !rewrite::has_candidate(&node, is_candidate)? {
             return Ok(Transformed::no(node));
         }

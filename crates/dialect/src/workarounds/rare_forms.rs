@@ -13,9 +13,10 @@
 //! error
 //! ```
 
+use apiary_exec::tree::{PlanWalk, Walk};
 use arrow::datatypes::DataType::{self, Dictionary, Float16, Map, RunEndEncoded};
 use datafusion::common::config::ConfigOptions;
-use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
+use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNodeRecursion};
 use datafusion::common::utils::{base_type, list_ndims};
 use datafusion::common::{DFSchema, Result, ScalarValue, not_impl_err};
 use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, lit, when};
@@ -38,7 +39,7 @@ impl AnalyzerRule for RefuseRareForms {
             })?;
             Ok(Transformed::no(expr))
         };
-        plan.transform_up_with_subqueries(|node| {
+        plan.transform_up_deep(|node| {
             rewrite::expressions(node, |it| doubtful(it).is_some(), check)
         })
         .data()

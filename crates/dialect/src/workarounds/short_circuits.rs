@@ -20,7 +20,8 @@
 //! stay as they are, so they still prune files. This runs after the last simplification, which
 //! would turn the `CASE` back into `AND` and `OR`.
 
-use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
+use apiary_exec::tree::Walk;
+use datafusion::common::tree_node::{Transformed, TreeNodeRecursion};
 use datafusion::common::{DFSchema, Result};
 use datafusion::logical_expr::utils::split_binary_owned;
 use datafusion::logical_expr::{Case, Expr, LogicalPlan, Operator, binary_expr, lit};

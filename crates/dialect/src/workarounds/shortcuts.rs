@@ -27,8 +27,9 @@
 
 use std::sync::Arc;
 
+use apiary_exec::tree::{PlanWalk, Walk};
 use datafusion::common::config::ConfigOptions;
-use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
+use datafusion::common::tree_node::{Transformed, TransformedResult};
 use datafusion::common::{Result, not_impl_err};
 use datafusion::logical_expr::{AggregateUDF, Expr, LogicalPlan, WindowFunctionDefinition};
 use datafusion::optimizer::AnalyzerRule;
@@ -53,9 +54,9 @@ impl AnalyzerRule for ForbidShortcuts {
             *function = without_shortcuts(Arc::clone(function));
             Ok(Transformed::yes(call))
         };
-        let rewritten = plan.transform_up_with_subqueries(|node| match node {
+        let rewritten = plan.transform_up_deep(|node| match node {
             LogicalPlan::Aggregate(_) | LogicalPlan::Window(_) => {
-                let node = node.map_expressions(|expr| expr.transform_up(forbid))?;
+                let node = node.map_exprs(|expr| expr.transform_up(forbid))?;
                 node.transform_data(with_one_order)
             }
             other => Ok(Transformed::no(other)),

@@ -18,8 +18,9 @@
 
 use std::sync::Arc;
 
+use apiary_exec::tree::{PlanWalk, Walk};
 use datafusion::catalog::Session;
-use datafusion::common::tree_node::{Transformed, TreeNode};
+use datafusion::common::tree_node::Transformed;
 use datafusion::common::{DFSchema, Result};
 use datafusion::logical_expr::expr_rewriter::NamePreserver;
 use datafusion::logical_expr::{Expr, LogicalPlan, Projection, ident};
@@ -41,7 +42,7 @@ pub(crate) fn with_plain_keys(
     let needs_column =
         |key: &Expr| draws_once && key.is_volatile() || is_opaque(key, input.schema(), session);
     let mut computed: Vec<Expr> = Vec::new();
-    let node = node.map_expressions(|mut expr| {
+    let node = node.map_exprs(|mut expr| {
         let keys = if is_sort { vec![&mut expr] } else { keys_of(&mut expr) };
         if !keys.into_iter().any(|key| needs_column(key)) {
             return Ok(Transformed::no(expr));

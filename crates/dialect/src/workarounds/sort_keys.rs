@@ -11,9 +11,10 @@
 use std::collections::HashSet;
 use std::hash::Hash;
 
+use apiary_exec::tree::{PlanWalk, Walk};
 use datafusion::common::Result;
 use datafusion::common::config::ConfigOptions;
-use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
+use datafusion::common::tree_node::{Transformed, TransformedResult};
 use datafusion::logical_expr::{Distinct, Expr, LogicalPlan};
 use datafusion::optimizer::AnalyzerRule;
 
@@ -25,7 +26,7 @@ pub struct RemoveRepeatedKeys;
 
 impl AnalyzerRule for RemoveRepeatedKeys {
     fn analyze(&self, plan: LogicalPlan, _: &ConfigOptions) -> Result<LogicalPlan> {
-        let checked = plan.transform_up_with_subqueries(|node| match node {
+        let checked = plan.transform_up_deep(|node| match node {
             LogicalPlan::Distinct(Distinct::On(mut distinct)) => {
                 remove_repeats(&mut distinct.on_expr, |key| key);
                 distinct.sort_expr.iter_mut().for_each(|it| remove_repeats(it, |key| &key.expr));

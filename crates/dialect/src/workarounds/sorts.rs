@@ -65,10 +65,11 @@
 
 use std::sync::Arc;
 
+use apiary_exec::tree::Walk;
 use arrow::compute::SortOptions;
 use datafusion::common::Result;
 use datafusion::common::config::ConfigOptions;
-use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
+use datafusion::common::tree_node::{Transformed, TransformedResult};
 use datafusion::physical_expr::expressions::Column;
 use datafusion::physical_expr::{PhysicalExpr, PhysicalSortRequirement};
 use datafusion::physical_optimizer::PhysicalOptimizerRule;

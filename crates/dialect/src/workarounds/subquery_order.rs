@@ -13,9 +13,10 @@
 
 use std::sync::Arc;
 
+use apiary_exec::tree::{PlanWalk, Walk};
 use datafusion::common::Result;
 use datafusion::common::config::ConfigOptions;
-use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
+use datafusion::common::tree_node::{Transformed, TransformedResult};
 use datafusion::logical_expr::{
     Aggregate, Distinct, DistinctOn, Expr, LogicalPlan, LogicalPlanBuilder, Projection, SortExpr,
     Window, WindowFrameUnits,
@@ -27,7 +28,7 @@ pub struct KeepSubqueryOrder;
 
 impl AnalyzerRule for KeepSubqueryOrder {
     fn analyze(&self, plan: LogicalPlan, _: &ConfigOptions) -> Result<LogicalPlan> {
-        let rewritten = plan.transform_down_with_subqueries(|node| {
+        let rewritten = plan.transform_down_deep(|node| {
             let ordered = match &node {
                 LogicalPlan::Aggregate(aggregate) => order_aggregates(aggregate)?,
                 LogicalPlan::Window(window) => order_windows(window)?,

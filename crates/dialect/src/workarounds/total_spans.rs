@@ -12,9 +12,10 @@
 //! 6. Only something that takes it apart can show that. So only in a statement that does so are intervals added up
 //! instead, which is slower, and gives clients another type.
 
+use apiary_exec::tree::{PlanWalk, Walk};
 use arrow::datatypes::DataType::{self, Duration, Interval};
 use arrow::datatypes::IntervalUnit::MonthDayNano;
-use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
+use datafusion::common::tree_node::{Transformed, TreeNodeRecursion};
 use datafusion::common::utils::base_type;
 use datafusion::common::{DFSchema, Result};
 use datafusion::logical_expr::utils::merge_schema;
@@ -29,7 +30,7 @@ pub(super) fn keep_parts(plan: LogicalPlan) -> Result<Transformed<LogicalPlan>> 
     if !has_totals(&plan)? || !any_node(&plan, sees_parts)? {
         return Ok(Transformed::no(plan));
     }
-    plan.transform_up_with_subqueries(|node| {
+    plan.transform_up_deep(|node| {
         rewrite::expressions(
             node,
             |it| added(it).is_some(),
@@ -39,7 +40,7 @@ pub(super) fn keep_parts(plan: LogicalPlan) -> Result<Transformed<LogicalPlan>> 
 }
 
 fn any_node(plan: &LogicalPlan, test: impl Fn(&LogicalPlan) -> Result<bool>) -> Result<bool> {
-    let search = plan.apply_with_subqueries(|node| {
+    let search = plan.apply_deep(|node| {
         Ok(if test(node)? { TreeNodeRecursion::Stop } else { TreeNodeRecursion::Continue })
     });
     Ok(search? == TreeNodeRecursion::Stop)

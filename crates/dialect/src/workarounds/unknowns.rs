@@ -27,8 +27,9 @@
 
 use std::sync::Arc;
 
+use apiary_exec::tree::{PlanWalk, Walk};
 use datafusion::common::config::ConfigOptions;
-use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
+use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNodeRecursion};
 use datafusion::common::{Result, ScalarValue};
 use datafusion::functions::expr_fn::nullif;
 use datafusion::logical_expr::Operator::{And, Eq, NotEq, Or};
@@ -44,9 +45,9 @@ pub struct KeepUnknowns;
 
 impl AnalyzerRule for KeepUnknowns {
     fn analyze(&self, plan: LogicalPlan, _: &ConfigOptions) -> Result<LogicalPlan> {
-        let rewritten = plan.transform_up_with_subqueries(|node| {
+        let rewritten = plan.transform_up_deep(|node| {
             let names = NamePreserver::new(&node);
-            node.map_expressions(|expr| {
+            node.map_exprs(|expr| {
                 let is_at_risk =
                     |it: &Expr| has_two_lists(it) || is_no_set(it) || having(it).is_some();
                 if !expr.exists(|it| Ok(is_at_risk(it)))? {

@@ -36,6 +36,7 @@ use std::convert::Infallible;
 use std::ops::ControlFlow;
 use std::sync::Arc;
 
+use apiary_exec::tree::PlanWalk;
 use datafusion::common::config::ConfigOptions;
 use datafusion::common::tree_node::{Transformed, TransformedResult};
 use datafusion::common::{
@@ -456,7 +457,7 @@ impl AnalyzerRule for RemoveUsingMarks {
             };
             join.join_type == JoinType::LeftAnti && join.on.first().is_some_and(is_itself)
         };
-        let unmarked = plan.transform_up_with_subqueries(|node| match node {
+        let unmarked = plan.transform_up_deep(|node| match node {
             LogicalPlan::Join(join) if is_mark(&join) => {
                 Ok(Transformed::yes(Arc::unwrap_or_clone(join.left)))
             }

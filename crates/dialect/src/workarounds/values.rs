@@ -14,8 +14,8 @@
 
 use std::sync::Arc;
 
+use apiary_exec::tree::Walk;
 use arrow::datatypes::FieldRef;
-use datafusion::common::tree_node::TreeNode;
 use datafusion::common::{DFSchema, Result, internal_err, plan_err};
 use datafusion::execution::SessionState;
 use datafusion::logical_expr::{

@@ -10,7 +10,8 @@
 //! `coalesce`, then gives one of its constants, which is used for all rows. So a formula in a list is put in
 //! a call that is also given one of its columns, and therefore never gives a constant.
 
-use datafusion::common::tree_node::{Transformed, TreeNode};
+use apiary_exec::tree::Walk;
+use datafusion::common::tree_node::Transformed;
 use datafusion::common::{DFSchema, Result};
 use datafusion::logical_expr::Expr;
 

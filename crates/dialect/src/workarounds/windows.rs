@@ -27,9 +27,10 @@
 
 use std::sync::Arc;
 
+use apiary_exec::tree::{PlanWalk, Walk};
 use arrow::datatypes::{DataType, TimeUnit};
 use datafusion::common::config::ConfigOptions;
-use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
+use datafusion::common::tree_node::{Transformed, TransformedResult};
 use datafusion::common::{DFSchema, Result, ScalarValue, not_impl_err, plan_err};
 use datafusion::logical_expr::expr::{WindowFunction, WindowFunctionParams};
 use datafusion::logical_expr::expr_rewriter::NamePreserver;
@@ -44,10 +45,10 @@ pub struct MendWindows;
 
 impl AnalyzerRule for MendWindows {
     fn analyze(&self, plan: LogicalPlan, _: &ConfigOptions) -> Result<LogicalPlan> {
-        let rewritten = plan.transform_up_with_subqueries(|node| {
+        let rewritten = plan.transform_up_deep(|node| {
             let LogicalPlan::Window(window) = &node else { return Ok(Transformed::no(node)) };
             let (schema, names) = (Arc::clone(window.input.schema()), NamePreserver::new(&node));
-            node.map_expressions(|expr| {
+            node.map_exprs(|expr| {
                 let name = names.save(&expr);
                 let mended = expr.transform_up(|mut expr| {
                     let Expr::WindowFunction(call) = &mut expr else {

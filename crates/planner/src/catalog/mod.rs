@@ -12,6 +12,7 @@ mod views;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use apiary_exec::tree::PlanWalk;
 use apiary_table::{
     ColumnStats, DataFile, Pin, Snapshot, SnapshotCheck, TableName, Tables, Version,
     format_length_of_time,
@@ -287,7 +288,7 @@ pub fn with_other_tables<K: Ord>(
         }
         other => Ok(Transformed::no(other)),
     };
-    Ok(plan.clone().transform_up_with_subqueries(replace).data()?)
+    Ok(plan.clone().transform_up_deep(replace).data()?)
 }
 
 #[derive(Debug, Clone)]

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use apiary_exec::error::Result;
+use apiary_exec::tree::PlanWalk;
 use datafusion::common::DFSchema;
 use datafusion::common::tree_node::TreeNodeRecursion;
 use datafusion::execution::context::ExecutionProps;
@@ -34,7 +35,7 @@ pub async fn fetch_manifests_for(plan: &LogicalPlan) -> Result<()> {
 
 pub(crate) fn scans_of(plan: &LogicalPlan) -> Result<Vec<TableScan>> {
     let mut scans = Vec::new();
-    plan.apply_with_subqueries(|node| {
+    plan.apply_deep(|node| {
         if let LogicalPlan::TableScan(scan) = node {
             scans.push(scan.clone());
         }

@@ -22,11 +22,12 @@ use apiary_dialect::time_series::AsOfJoin;
 use apiary_dialect::time_series::as_of::Sides;
 use apiary_dialect::time_series::known::{self, Known};
 use apiary_exec::scan::expected_rows;
+use apiary_exec::tree::{PlanWalk, Walk};
 use arrow::array::AsArray;
 use arrow::datatypes::DataType::Timestamp;
 use arrow::datatypes::TimeUnit::Microsecond;
 use arrow::datatypes::{Int64Type, TimestampMicrosecondType};
-use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
+use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNodeRecursion};
 use datafusion::common::{Column, DFSchema, JoinType, Result, ScalarValue};
 use datafusion::execution::{FunctionRegistry, SessionState};
 use datafusion::logical_expr::utils::conjunction;
@@ -62,7 +63,7 @@ pub(crate) async fn rewrite(
     plan: &LogicalPlan,
 ) -> Result<Option<LogicalPlan>> {
     let mut joins = Vec::new();
-    plan.apply_with_subqueries(|node| {
+    plan.apply_deep(|node| {
         if let Some(join) = AsOfJoin::of(node).filter(|it| !joins.contains(*it))
             && is_worth_narrowing(join)?
         {
@@ -80,7 +81,7 @@ pub(crate) async fn rewrite(
     if narrowed.is_empty() {
         return Ok(None);
     }
-    let plan = plan.clone().transform_down_with_subqueries(|node| {
+    let plan = plan.clone().transform_down_deep(|node| {
         Ok(match narrowed.iter().find(|(join, _)| AsOfJoin::of(&node) == Some(join)) {
             Some((join, right)) => {
                 Transformed::yes(join.between(LogicalPlan::clone(&join.left), right.clone())?)
@@ -89,7 +90,7 @@ pub(crate) async fn rewrite(
         })
     });
     let refresh = |node: LogicalPlan| node.recompute_schema().map(Transformed::yes);
-    let plan = plan.data()?.transform_up_with_subqueries(refresh).data()?;
+    let plan = plan.data()?.transform_up_deep(refresh).data()?;
     session::optimize_again(&planning.state, plan).map(Some)
 }
 

@@ -15,8 +15,9 @@
 use apiary_dialect::session::optimize_again;
 use apiary_dialect::time_series::AsOfJoin;
 use apiary_dialect::time_series::as_of::Sides;
+use apiary_exec::tree::Walk;
 use arrow::datatypes::{DataType, Schema};
-use datafusion::common::tree_node::{Transformed, TreeNode};
+use datafusion::common::tree_node::Transformed;
 use datafusion::common::{Column, DFSchema, Result};
 use datafusion::execution::{FunctionRegistry, SessionState};
 use datafusion::logical_expr::utils::conjunction;

@@ -6,8 +6,9 @@
 
 use std::collections::BTreeMap;
 
+use apiary_exec::tree::{PlanWalk, Walk};
 use apiary_table::ValueSizes;
-use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
+use datafusion::common::tree_node::TreeNodeRecursion;
 use datafusion::common::{Result, ScalarValue};
 use datafusion::config::ConfigOptions;
 use datafusion::logical_expr::expr::WindowFunction;
@@ -36,7 +37,7 @@ pub(crate) fn rows_per_batch(plan: &LogicalPlan) -> Result<usize> {
     let (mut row_bytes, mut constant_bytes, mut has_join) = (0, 0, false);
     let mut most_rows = usize::MAX;
     let mut stored = ValueSizes::default();
-    plan.apply_with_subqueries(|node| {
+    plan.apply_deep(|node| {
         // A NULL takes as much room as a value.
         let widths = node.schema().fields().iter().map(|it| it.data_type().primitive_width());
         row_bytes = widths.map(|width| width.unwrap_or(VIEW_BYTES)).sum::<usize>().max(row_bytes);
@@ -52,7 +53,7 @@ pub(crate) fn rows_per_batch(plan: &LogicalPlan) -> Result<usize> {
             }
             _ => {}
         }
-        node.apply_expressions(|expr| {
+        node.apply_exprs(|expr| {
             expr.apply(|expr| {
                 match expr {
                     Expr::Literal(value, _) => constant_bytes = value.size().max(constant_bytes),
@@ -78,7 +79,7 @@ pub(crate) fn rows_per_batch(plan: &LogicalPlan) -> Result<usize> {
 /// much. At least 1.
 pub(crate) fn most_threads(plan: &LogicalPlan, memory_bytes: usize) -> Result<usize> {
     let mut row_bytes = 0;
-    plan.apply_with_subqueries(|node| {
+    plan.apply_deep(|node| {
         if let LogicalPlan::TableScan(scan) = node {
             row_bytes = long_columns(scan).map(|it| it.longest).sum::<usize>().max(row_bytes);
         }

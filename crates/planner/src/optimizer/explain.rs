@@ -11,9 +11,10 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use apiary_exec::scan::{self, Forecast, ScanExec};
+use apiary_exec::tree::{PlanWalk, Walk};
 use arrow::array::{ArrayRef, RecordBatch, StringArray};
 use datafusion::common::Result;
-use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
+use datafusion::common::tree_node::TreeNodeRecursion;
 use datafusion::execution::TaskContext;
 use datafusion::logical_expr::LogicalPlan;
 use datafusion::logical_expr::expr_rewriter::unnormalize_cols;
@@ -85,7 +86,7 @@ fn raw_scans(
             scans.push(RawScan { table: table.snapshot.name().to_string(), files, why });
         }
     }
-    plan.apply_subqueries(|it| {
+    plan.apply_subplans(|it| {
         raw_scans(planning, it, why, scans).map(|()| TreeNodeRecursion::Continue)
     })?;
     plan.inputs().into_iter().try_for_each(|input| raw_scans(planning, input, why, scans))

@@ -12,8 +12,9 @@ use std::sync::Arc;
 
 use apiary_dialect::limits::{counting_keys, real_condition};
 use apiary_dialect::workarounds::ForgetExec;
+use apiary_exec::tree::Walk;
 use arrow::compute::SortOptions;
-use datafusion::common::tree_node::{Transformed, TreeNode};
+use datafusion::common::tree_node::Transformed;
 use datafusion::common::{JoinSide, NullEquality, Result, ScalarValue, internal_datafusion_err};
 use datafusion::config::ConfigOptions;
 use datafusion::logical_expr::Operator;

@@ -14,8 +14,9 @@
 //! This is for tasks, which have some days of some series. They mend a `lag` afterwards, and give a frame of time a
 //! margin or carry a [running total](super::running_totals). One window can do only one of those.
 
+use apiary_exec::tree::Walk;
 use datafusion::common::Result;
-use datafusion::common::tree_node::{Transformed, TreeNode};
+use datafusion::common::tree_node::Transformed;
 use datafusion::logical_expr::{Expr, LogicalPlan, LogicalPlanBuilder, Window, WindowFrameUnits};
 
 /// `plan` with every window that has both kinds of function cut in two, if it has any.

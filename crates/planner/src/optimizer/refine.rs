@@ -1,6 +1,7 @@
 //! Puts an optimised plan through the rewrites that make it read less, in order.
 
 use apiary_exec::runtime::rewrites::{Rewrite, Rewrites};
+use apiary_exec::tree::PlanWalk;
 use datafusion::common::Result;
 use datafusion::common::tree_node::Transformed;
 use datafusion::logical_expr::LogicalPlan;
@@ -89,7 +90,7 @@ impl Planning {
 }
 
 fn restated(plan: &LogicalPlan) -> Result<Option<LogicalPlan>> {
-    let restated = plan.clone().transform_up_with_subqueries(|node| {
+    let restated = plan.clone().transform_up_deep(|node| {
         for rule in [
             single_value::rewrite,
             first_of_key::rewrite,

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use apiary_exec::tree::PlanWalk;
 use datafusion::common::Result;
 use datafusion::common::tree_node::TreeNodeRecursion;
 use datafusion::datasource::cte_worktable::CteWorkTable;
@@ -48,7 +49,7 @@ pub(super) fn has_subquery(plan: &LogicalPlan) -> Result<bool> {
 
 /// Whether any operator of `plan` or of its subqueries passes `test`.
 pub(super) fn any_node(plan: &LogicalPlan, test: impl Fn(&LogicalPlan) -> bool) -> Result<bool> {
-    let search = plan.apply_with_subqueries(|node| {
+    let search = plan.apply_deep(|node| {
         Ok(if test(node) { TreeNodeRecursion::Stop } else { TreeNodeRecursion::Continue })
     });
     Ok(search? == TreeNodeRecursion::Stop)

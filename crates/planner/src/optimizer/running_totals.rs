@@ -19,8 +19,9 @@
 //! the same way within each of those.
 
 use apiary_dialect::session::optimize_again;
+use apiary_exec::tree::Walk;
 use arrow::datatypes::DataType;
-use datafusion::common::tree_node::{Transformed, TreeNode};
+use datafusion::common::tree_node::Transformed;
 use datafusion::common::{Column, JoinType, NullEquality, Result, ScalarValue};
 use datafusion::execution::{FunctionRegistry, SessionState};
 use datafusion::logical_expr::expr::{NullTreatment, Sort, WindowFunction};

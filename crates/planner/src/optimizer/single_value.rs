@@ -14,7 +14,8 @@ use std::sync::Arc;
 
 use apiary_dialect::functions::aggregate::amend;
 use apiary_dialect::functions::arithmetic::ONE_NAN_NAME;
-use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
+use apiary_exec::tree::Walk;
+use datafusion::common::tree_node::TreeNodeRecursion;
 use datafusion::common::{Column, Result, ScalarValue};
 use datafusion::functions_aggregate::min_max::{max_udaf, min_udaf};
 use datafusion::logical_expr::expr::AggregateFunction;

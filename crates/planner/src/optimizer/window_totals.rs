@@ -19,7 +19,8 @@
 
 use apiary_dialect::session::optimize_again;
 use apiary_dialect::time_series;
-use datafusion::common::tree_node::{Transformed, TreeNode};
+use apiary_exec::tree::Walk;
+use datafusion::common::tree_node::Transformed;
 use datafusion::common::{Column, ExprSchema, JoinType, NullEquality, Result};
 use datafusion::execution::SessionState;
 use datafusion::logical_expr::expr::{AggregateFunction, WindowFunction};

@@ -21,9 +21,10 @@ use std::fmt;
 use std::sync::Arc;
 
 use apiary_exec::scan::{ScanExec, Share, effort_rows, expected_rows};
+use apiary_exec::tree::Walk;
 use apiary_planner::optimizer::{bulk, fusion};
 use datafusion::common::Result;
-use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
+use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNodeRecursion};
 use datafusion::execution::{SendableRecordBatchStream, TaskContext};
 use datafusion::physical_expr::PhysicalExpr;
 use datafusion::physical_plan::aggregates::{AggregateExec, AggregateMode};

@@ -18,13 +18,14 @@ use std::sync::Arc;
 use apiary_dialect::subqueries::MaterializeExec;
 use apiary_dialect::workarounds::ForgetExec;
 use apiary_exec::scan::{ScanExec, ScanFile, effort_rows};
+use apiary_exec::tree::Walk;
 use apiary_planner::optimizer::merge_joins::{mergeable, repartition_like, sort_like};
 use apiary_planner::optimizer::repeatable::has_volatile_expressions;
 use apiary_planner::optimizer::series_order::{
     Above, SortedBySeriesExec, boundaries_of, margins_by, relies_on_series_order,
 };
 use datafusion::catalog::memory::MemorySourceConfig;
-use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
+use datafusion::common::tree_node::TreeNodeRecursion;
 use datafusion::common::{Result, internal_datafusion_err, not_impl_err};
 use datafusion::datasource::source::DataSourceExec;
 use datafusion::physical_plan::aggregates::AggregateExec;

@@ -6,13 +6,14 @@ use apiary_dialect::limits::GuardExec;
 use apiary_dialect::passes;
 use apiary_dialect::workarounds::ForgetExec;
 use apiary_exec::scan::{Forecast, ScanExec, expected_rows};
+use apiary_exec::tree::{PlanWalk, Walk};
 use apiary_planner::optimizer::series_order::UseSeriesOrder;
 use apiary_planner::optimizer::{Planning, fusion, low_memory};
 use apiary_planner::sql;
 use apiary_upkeep::packs::is_pack_key;
 use arrow::array::{ArrayRef, Float64Array, Int64Array, StringViewArray};
 use datafusion::DATAFUSION_VERSION;
-use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
+use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNodeRecursion};
 use datafusion::common::{DataFusionError, Result, not_impl_err};
 use datafusion::config::ConfigOptions;
 use datafusion::execution::{SessionStateBuilder, TaskContext};
@@ -319,7 +320,7 @@ pub(super) async fn plan_for_tasks(
 /// The rows of `VALUES (uuid())` are worked out while planning, so each task has its own, and nothing in the
 /// physical plan shows it. A random condition that they all pass does, and keeps them to one task.
 fn mark_drawn_values(plan: LogicalPlan) -> Result<LogicalPlan> {
-    let marked = plan.transform_up_with_subqueries(|node| match &node {
+    let marked = plan.transform_up_deep(|node| match &node {
         LogicalPlan::Values(it) if it.values.iter().flatten().any(Expr::is_volatile) => {
             let marked = Filter::try_new(random().lt(lit(2.0)), Arc::new(node))?;
             Ok(Transformed::yes(LogicalPlan::Filter(marked)))

@@ -21,9 +21,10 @@ use std::sync::Arc;
 
 use apiary_exec::runtime::rewrites::{Rewrite, Rewrites};
 use apiary_exec::scan::ScanExec;
+use apiary_exec::tree::Walk;
 use apiary_planner::optimizer::series_order::SeriesWindowExec;
 use datafusion::common::Result;
-use datafusion::common::tree_node::{Transformed, TreeNode};
+use datafusion::common::tree_node::Transformed;
 use datafusion::config::ConfigOptions;
 use datafusion::physical_optimizer::PhysicalOptimizerRule;
 

@@ -8,8 +8,8 @@
 use std::sync::Arc;
 
 use apiary_dialect::limits::take_batches_that_fit;
+use apiary_exec::tree::Walk;
 use datafusion::common::Result;
-use datafusion::common::tree_node::TreeNode;
 use datafusion::execution::TaskContext;
 use datafusion::physical_plan::execution_plan::reset_plan_states;
 use datafusion::physical_plan::recursive_query::RecursiveQueryExec;

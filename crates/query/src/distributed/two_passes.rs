@@ -5,11 +5,11 @@
 
 use apiary_dialect::time_series::AsOfJoinExec;
 use apiary_exec::scan::{ScanExec, expected_rows};
+use apiary_exec::tree::Walk;
 use apiary_planner::optimizer::{
     Planning, as_of_by_days, neighbours_last, running_totals, window_totals,
 };
 use datafusion::common::Result;
-use datafusion::common::tree_node::TreeNode;
 use datafusion::logical_expr::LogicalPlan;
 
 use super::mark::Mark;

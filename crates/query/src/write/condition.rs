@@ -15,6 +15,7 @@ use apiary_dialect::workarounds::{
 };
 use apiary_exec::error::{Error, Result};
 use apiary_exec::scan::one_nan;
+use apiary_exec::tree::Walk;
 use apiary_exec::wire::Held;
 use apiary_planner::catalog::PinnedTable;
 use apiary_planner::sql;
@@ -22,7 +23,7 @@ use apiary_table::Snapshot;
 use arrow::array::{ArrayRef, AsArray, BooleanArray, RecordBatch, new_null_array};
 use arrow::compute::{and, cast};
 use arrow::datatypes::{DataType, Schema, SchemaRef};
-use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
+use datafusion::common::tree_node::{Transformed, TreeNodeRecursion};
 use datafusion::common::{DFSchemaRef, Result as DataFusionResult, ScalarValue};
 use datafusion::execution::SessionState;
 use datafusion::logical_expr::simplify::SimplifyContext;

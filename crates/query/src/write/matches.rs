@@ -9,6 +9,7 @@ use std::sync::Arc;
 
 use apiary_exec::error::{Error, Result};
 use apiary_exec::scan::one_nan;
+use apiary_exec::tree::PlanWalk;
 use arrow::array::{ArrayRef, BooleanArray, RecordBatch};
 use arrow::compute::cast;
 use arrow::datatypes::DataType;
@@ -124,8 +125,8 @@ impl Encoder {
 /// A verdict that is left to chance would not depend on the named columns alone.
 fn refuse_if_volatile(plan: &LogicalPlan) -> Result<()> {
     let mut is_volatile = false;
-    plan.apply_with_subqueries(|node| {
-        node.apply_expressions(|expr| {
+    plan.apply_deep(|node| {
+        node.apply_exprs(|expr| {
             is_volatile |= expr.is_volatile();
             Ok(TreeNodeRecursion::Continue)
         })

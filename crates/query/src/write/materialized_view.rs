@@ -10,6 +10,7 @@ use apiary_dialect::time_zone::TimeZone;
 use apiary_dialect::views::missing::columns_needed_by;
 use apiary_exec::error::{Error, ErrorKind, Result};
 use apiary_exec::runtime::{Account, User};
+use apiary_exec::tree::{PlanWalk, Walk};
 use apiary_exec::wire::{Columns, Held};
 use apiary_planner::catalog::{Catalog, sql_type};
 use apiary_planner::sql::scope::Scope;
@@ -19,7 +20,7 @@ use apiary_table::{
     Workspace,
 };
 use arrow::datatypes::{DataType, Field, Schema};
-use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
+use datafusion::common::tree_node::TreeNodeRecursion;
 use datafusion::logical_expr::utils::find_aggregate_exprs;
 use datafusion::logical_expr::{Expr, LogicalPlan, Volatility};
 use datafusion::sql::parser::Statement as Tree;
@@ -161,7 +162,7 @@ impl Call for CheckMaterialized {
 
 fn check_depends_on_rows_alone(plan: &LogicalPlan, grouped_aliases: &[String]) -> Result<()> {
     let mut problem = None;
-    plan.apply_with_subqueries(|node| {
+    plan.apply_deep(|node| {
         match node {
             LogicalPlan::Aggregate(it) if !find_aggregate_exprs(&it.group_expr).is_empty() => {
                 problem = Some("this aggregate, though a query that reads it can".into());
@@ -180,7 +181,7 @@ fn check_depends_on_rows_alone(plan: &LogicalPlan, grouped_aliases: &[String]) -
             }
             _ => problem = Some("a subquery, gap filling or unnest, though a query that reads it can".into()),
         }
-        node.apply_expressions(|value| {
+        node.apply_exprs(|value| {
             value.apply(|part| {
                 if let Expr::ScalarFunction(call) = part
                     && call.func.signature().volatility != Volatility::Immutable

@@ -1,8 +1,8 @@
 //! The range of time whose buckets are wanted: from the call's own arguments, or else from the
 //! conditions that the aggregate's rows have met.
 
+use apiary_exec::tree::{PlanWalk, Walk};
 use arrow::datatypes::DataType;
-use datafusion::common::tree_node::TreeNode;
 use datafusion::common::tree_node::TreeNodeRecursion::{Continue, Stop};
 use datafusion::common::{DFSchema, Result, plan_err};
 use datafusion::logical_expr::{
@@ -45,9 +45,8 @@ pub(super) fn is_constant(expr: &Expr) -> bool {
                 Expr::Exists(_) | Expr::InSubquery(_) | Expr::SetComparison(_)
             ));
         };
-        let search = subquery.apply_with_subqueries(|node| {
-            Ok(if GapFill::of(node).is_some() { Stop } else { Continue })
-        });
+        let search = subquery
+            .apply_deep(|node| Ok(if GapFill::of(node).is_some() { Stop } else { Continue }));
         Ok(search? == Stop || !outer_ref_columns.is_empty())
     };
     let varies = expr.any_column_refs() || expr.contains_outer() || expr.is_volatile();

@@ -25,9 +25,10 @@ mod series;
 
 use std::sync::Arc;
 
+use apiary_exec::tree::{PlanWalk, Walk};
 use arrow::datatypes::DataType::Float64;
 use datafusion::common::config::ConfigOptions;
-use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
+use datafusion::common::tree_node::{Transformed, TreeNodeRecursion};
 use datafusion::common::{Column, Result, ScalarValue, not_impl_err, plan_err};
 use datafusion::logical_expr::expr::ScalarFunction;
 use datafusion::logical_expr::{
@@ -53,7 +54,7 @@ impl AnalyzerRule for FillGaps {
 
     fn analyze(&self, plan: LogicalPlan, _: &ConfigOptions) -> Result<LogicalPlan> {
         let mut has_changed = false;
-        let plan = plan.transform_up_with_subqueries(|node| {
+        let plan = plan.transform_up_deep(|node| {
             let node = if has_changed { node.recompute_schema()? } else { node };
             let node = rewrite_node(node)?;
             has_changed |= node.transformed;
@@ -65,7 +66,7 @@ impl AnalyzerRule for FillGaps {
 
 fn rewrite_node(node: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
     let has = |node: &LogicalPlan, test: fn(&Expr) -> bool| -> Result<bool> {
-        let search = node.apply_expressions(|expr| match expr.exists(|it| Ok(test(it)))? {
+        let search = node.apply_exprs(|expr| match expr.exists(|it| Ok(test(it)))? {
             true => Ok(TreeNodeRecursion::Stop),
             false => Ok(TreeNodeRecursion::Continue),
         });

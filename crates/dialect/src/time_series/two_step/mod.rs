@@ -20,6 +20,7 @@ mod points;
 
 use std::sync::Arc;
 
+use apiary_exec::tree::PlanWalk;
 use arrow::datatypes::DataType::Float64;
 use datafusion::common::config::ConfigOptions;
 use datafusion::common::tree_node::{Transformed, TransformedResult};
@@ -50,7 +51,7 @@ impl AnalyzerRule for LinkPoints {
     }
 
     fn analyze(&self, plan: LogicalPlan, _: &ConfigOptions) -> Result<LogicalPlan> {
-        let rewritten = plan.transform_up_with_subqueries(|node| match node {
+        let rewritten = plan.transform_up_deep(|node| match node {
             LogicalPlan::Aggregate(it) if it.aggr_expr.iter().any(|it| written(it).is_some()) => {
                 link(it).map(Transformed::yes)
             }

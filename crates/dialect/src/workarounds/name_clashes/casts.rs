@@ -27,7 +27,8 @@ use std::collections::HashMap;
 use std::convert::Infallible;
 use std::ops::ControlFlow;
 
-use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
+use apiary_exec::tree::{PlanWalk, Walk};
+use datafusion::common::tree_node::{Transformed, TransformedResult};
 use datafusion::common::{DFSchema, Result};
 use datafusion::logical_expr::planner::{ExprPlanner, PlannerResult, RawDictionaryExpr};
 use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, lit};
@@ -144,7 +145,7 @@ pub(super) fn forget_names(plan: LogicalPlan) -> Result<LogicalPlan> {
         }
         other => Ok(Transformed::no(other)),
     };
-    let forgotten = plan.transform_up_with_subqueries(|node| {
+    let forgotten = plan.transform_up_deep(|node| {
         rewrite::expressions(node, is_named, |expr, _| expr.transform_up(unwrap))
     });
     forgotten.data()

@@ -45,7 +45,7 @@ mod sorting;
 use std::convert::Infallible;
 use std::ops::ControlFlow;
 
-use datafusion::common::tree_node::TreeNode;
+use apiary_exec::tree::{PlanWalk, Walk};
 use datafusion::common::{Column, DataFusionError, Result, SchemaError, plan_err};
 use datafusion::execution::SessionState;
 use datafusion::logical_expr::expr::Alias;
@@ -126,7 +126,7 @@ async fn attempt_twice(state: &SessionState, tree: &Tree) -> Result<LogicalPlan>
 
 async fn attempt(state: &SessionState, tree: Tree) -> Result<LogicalPlan> {
     let plan = state.statement_to_plan(tree).await?;
-    plan.apply_with_subqueries(|node| {
+    plan.apply_deep(|node| {
         match node {
             LogicalPlan::Sort(sort) => check_keys(sort)?,
             LogicalPlan::Projection(output) => check_having(output)?,

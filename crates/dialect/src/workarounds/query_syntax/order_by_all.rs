@@ -10,6 +10,7 @@
 //! DataFusion 55 takes only plain columns, and looks each up by its name in lower case. A `*` hides how
 //! many there are, so the query is planned with a constant as its key, which is then replaced.
 
+use apiary_exec::tree::PlanWalk;
 use datafusion::common::Result;
 use datafusion::common::tree_node::{Transformed, TransformedResult};
 use datafusion::logical_expr::{self, LogicalPlan};
@@ -48,5 +49,5 @@ pub(crate) fn with_every_column(plan: LogicalPlan) -> Result<LogicalPlan> {
         }
         other => Ok(Transformed::no(other)),
     };
-    plan.transform_up_with_subqueries(replace).data()
+    plan.transform_up_deep(replace).data()
 }

@@ -6,13 +6,13 @@ use arrow::array::BooleanArray;
 use arrow::buffer::BooleanBuffer;
 use arrow::datatypes::SchemaRef;
 use datafusion::common::Result;
-use datafusion::common::tree_node::TreeNode;
 use datafusion::physical_expr::expressions::LambdaExpr;
 use datafusion::physical_expr::split_conjunction;
 
 use super::formula::{Formula, TermState};
 use super::{Computation, Expr, merged};
 use crate::scan::vector::{Mask, Vector, Vectors};
+use crate::tree::Walk;
 
 /// Works a [`Computation`] out for one batch after another, and remembers what it has made of their dictionaries.
 pub struct Calculator {

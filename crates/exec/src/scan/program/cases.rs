@@ -9,7 +9,7 @@ use std::sync::Arc;
 use arrow::array::{Array, ArrayData, ArrayRef, RecordBatch, make_array};
 use arrow::buffer::{BooleanBuffer, NullBuffer};
 use arrow::datatypes::{DataType, FieldRef, Schema};
-use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
+use datafusion::common::tree_node::{Transformed, TransformedResult};
 use datafusion::common::{Result, ScalarValue};
 use datafusion::logical_expr::ColumnarValue;
 use datafusion::logical_expr::Operator::{
@@ -25,6 +25,7 @@ use super::doubles::Comparison;
 use crate::scan::ONE_NAN_NAME;
 use crate::scan::bits::overwrite;
 use crate::scan::vector::{Dictionary, Vector};
+use crate::tree::Walk;
 
 /// Every branch costs a pass over all rows, so with more than these it pays to leave rows out.
 const MOST_BRANCHES: usize = 8;

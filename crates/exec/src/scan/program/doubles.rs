@@ -14,7 +14,7 @@ use std::sync::Arc;
 use arrow::array::{Array, AsArray, BooleanArray, RecordBatch};
 use arrow::buffer::NullBuffer;
 use arrow::datatypes::{DataType, FieldRef, Float64Type, Schema};
-use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
+use datafusion::common::tree_node::{Transformed, TransformedResult};
 use datafusion::common::{Result, ScalarValue};
 use datafusion::logical_expr::ColumnarValue;
 use datafusion::logical_expr::Operator::{Eq, Gt, GtEq, Lt, LtEq, Minus, Multiply, NotEq, Plus};
@@ -24,6 +24,7 @@ use datafusion::physical_expr::{PhysicalExpr, ScalarFunctionExpr};
 use super::Expr;
 use crate::scan::ONE_NAN_NAME;
 use crate::scan::bits::{test_each, test_pairs};
+use crate::tree::Walk;
 
 /// An expression with the same values as `expr`, which is over `schema`.
 pub(super) fn in_fewer_passes(expr: Expr, schema: &Schema) -> Result<Expr> {

@@ -11,13 +11,14 @@
 use std::sync::Arc;
 
 use arrow::datatypes::{DataType, IntervalMonthDayNano, Schema, TimeUnit};
-use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
+use datafusion::common::tree_node::{Transformed, TransformedResult};
 use datafusion::common::{Result, ScalarValue};
 use datafusion::logical_expr::Operator::{Eq, Gt, GtEq, Lt, LtEq, Minus, NotEq, Plus};
 use datafusion::physical_expr::expressions::{BinaryExpr, Literal, lit};
 
 use super::Expr;
 use super::doubles::argument_of;
+use crate::tree::Walk;
 
 const DAY_MICROS: i64 = 86_400_000_000;
 

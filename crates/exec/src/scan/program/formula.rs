@@ -11,7 +11,7 @@ use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, AsArray, BooleanArray, RecordBatch, RecordBatchOptions};
 use arrow::datatypes::{DataType, Field, Int64Type, Schema, SchemaRef, TimestampMicrosecondType};
-use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
+use datafusion::common::tree_node::{Transformed, TreeNodeRecursion};
 use datafusion::common::{Result, ScalarValue, exec_err};
 use datafusion::physical_expr::expressions::Column;
 use datafusion::physical_expr::utils::collect_columns;
@@ -25,6 +25,7 @@ use super::steps::{GrainOf, Steps, Table};
 use crate::scan::decode::BATCH_TEXT_BYTES;
 use crate::scan::row_groups::Bounds;
 use crate::scan::vector::{Dictionary, Mapper, Vector};
+use crate::tree::Walk;
 
 /// An expression over its own list of arguments.
 pub(super) struct Function {

@@ -64,9 +64,9 @@ async fn fill(job: &Job, input: &mut Batches) -> Result<(Gathered, bool)> {
 #[cfg(test)]
 mod tests {
     use apiary_dialect::session;
+    use apiary_exec::tree::Walk;
     use arrow::array::AsArray;
     use arrow::datatypes::Int64Type;
-    use datafusion::common::tree_node::TreeNode;
     use datafusion::execution::runtime_env::RuntimeEnvBuilder;
     use datafusion::physical_plan::collect;
     use datafusion::prelude::SessionContext;

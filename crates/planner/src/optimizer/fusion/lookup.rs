@@ -20,13 +20,14 @@ use std::sync::Arc;
 
 use apiary_dialect::limits::real_condition;
 use apiary_exec::scan::ScanExec;
+use apiary_exec::tree::Walk;
 use arrow::array::{Array, ArrayRef, RecordBatch, UInt32Array};
 use arrow::compute::{concat_batches, is_not_null, take};
 use arrow::datatypes::{DataType, Schema};
 use arrow::row::{RowConverter, SortField};
 use datafusion::catalog::memory::MemorySourceConfig;
 use datafusion::common::JoinType::{Inner, Right, RightAnti, RightSemi};
-use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
+use datafusion::common::tree_node::{Transformed, TreeNodeRecursion};
 use datafusion::common::{HashMap, JoinSide, NullEquality, Result};
 use datafusion::datasource::source::DataSourceExec;
 use datafusion::execution::TaskContext;

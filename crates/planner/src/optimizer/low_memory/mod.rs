@@ -18,7 +18,8 @@ use std::sync::Arc;
 
 use apiary_dialect::session;
 use apiary_exec::scan::{Reader, ScanFile};
-use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
+use apiary_exec::tree::{PlanWalk, Walk};
+use datafusion::common::tree_node::{Transformed, TreeNodeRecursion};
 use datafusion::common::{Column, DFSchema, Result};
 use datafusion::execution::SessionState;
 use datafusion::logical_expr::expr::AggregateFunction;
@@ -89,7 +90,7 @@ fn rewrite_by(
             };
             Ok(rewritten.map_or(Transformed::no(node), Transformed::yes))
         };
-        plan = plan.transform_data(|plan| plan.transform_up_with_subqueries(apply))?;
+        plan = plan.transform_data(|plan| plan.transform_up_deep(apply))?;
     }
     if !plan.transformed {
         return Ok(None);
@@ -117,7 +118,7 @@ fn samples(
     is_wanted: fn(&AggregateFunction) -> bool,
 ) -> Result<Vec<Option<(ScanFile, String)>>> {
     let mut all = Vec::new();
-    plan.apply_with_subqueries(|node| {
+    plan.apply_deep(|node| {
         if let LogicalPlan::Aggregate(Aggregate { aggr_expr, input, .. }) = node {
             let calls = aggr_expr.iter().filter_map(call).filter(|it| is_wanted(it));
             all.extend(calls.filter_map(|it| it.params.args.first()).map(|it| sample(it, input)));

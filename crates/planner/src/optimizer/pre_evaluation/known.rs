@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use apiary_dialect::workarounds::with_checks;
 use apiary_exec::runtime::batches::conform;
+use apiary_exec::tree::Walk;
 use apiary_table::Bound;
 use arrow::array::{ArrayRef, AsArray, RecordBatch};
 use arrow::compute::{SortColumn, cast, concat_batches, lexsort_to_indices, take_record_batch};
@@ -13,7 +14,7 @@ use arrow::ipc::writer::StreamWriter;
 use async_trait::async_trait;
 use datafusion::catalog::memory::MemorySourceConfig;
 use datafusion::catalog::{Session, TableProvider};
-use datafusion::common::tree_node::{Transformed, TreeNode};
+use datafusion::common::tree_node::Transformed;
 use datafusion::common::{DFSchema, DataFusionError, JoinType, Result, TableReference};
 use datafusion::datasource::{DefaultTableSource, provider_as_source};
 use datafusion::logical_expr::execution_props::ExecutionProps;

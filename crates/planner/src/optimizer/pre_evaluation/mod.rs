@@ -23,8 +23,9 @@ pub(super) mod periods;
 
 use std::sync::Arc;
 
+use apiary_exec::tree::{PlanWalk, Walk};
 use arrow::array::RecordBatch;
-use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
+use datafusion::common::tree_node::{Transformed, TransformedResult};
 use datafusion::common::{Column, JoinType, NullEquality, Result, ScalarValue};
 use datafusion::logical_expr::expr_rewriter::NamePreserver;
 use datafusion::logical_expr::utils::conjunction;
@@ -100,7 +101,7 @@ impl Results {
     /// `node` with values in place of its subqueries.
     fn fill_in(&self, node: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
         let names = NamePreserver::new(&node);
-        node.map_expressions(|expr| {
+        node.map_exprs(|expr| {
             let name = names.save(&expr);
             let expr = expr.transform_up(|expr| {
                 let Expr::ScalarSubquery(scalar) = &expr else { return Ok(Transformed::no(expr)) };

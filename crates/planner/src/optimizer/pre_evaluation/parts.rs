@@ -6,8 +6,9 @@
 use std::sync::Arc;
 
 use apiary_exec::scan;
+use apiary_exec::tree::{PlanWalk, Walk};
 use datafusion::common::Result;
-use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
+use datafusion::common::tree_node::TreeNodeRecursion;
 use datafusion::datasource::source_as_provider;
 use datafusion::logical_expr::expr_rewriter::unnormalize_cols;
 use datafusion::logical_expr::{Expr, Join, LogicalPlan, Subquery, TableScan};
@@ -177,7 +178,7 @@ fn is_large(plan: &LogicalPlan) -> Result<bool> {
 
 fn scalar_subqueries(node: &LogicalPlan) -> Result<Vec<Arc<LogicalPlan>>> {
     let mut subqueries = Vec::new();
-    node.apply_expressions(|expr| {
+    node.apply_exprs(|expr| {
         expr.apply(|expr| {
             if let Expr::ScalarSubquery(Subquery { subquery, outer_ref_columns, .. }) = expr {
                 subqueries.extend(outer_ref_columns.is_empty().then(|| Arc::clone(subquery)));
@@ -193,7 +194,7 @@ fn scalar_subqueries(node: &LogicalPlan) -> Result<Vec<Arc<LogicalPlan>>> {
 fn is_one_of_a_kind(part: &LogicalPlan, whole: &LogicalPlan) -> Result<bool> {
     let count = |plan: &LogicalPlan, is_odd: fn(&LogicalPlan) -> bool| -> Result<usize> {
         let mut count = 0;
-        plan.apply_with_subqueries(|node| {
+        plan.apply_deep(|node| {
             count += usize::from(is_odd(node));
             Ok(TreeNodeRecursion::Continue)
         })?;

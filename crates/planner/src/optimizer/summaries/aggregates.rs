@@ -8,8 +8,8 @@ use std::sync::Arc;
 
 use apiary_dialect::functions::aggregate::amend;
 use apiary_dialect::functions::arithmetic::ONE_NAN;
+use apiary_exec::tree::Walk;
 use arrow::datatypes::DataType;
-use datafusion::common::tree_node::TreeNode;
 use datafusion::common::{Column, DFSchema, Result, ScalarValue};
 use datafusion::functions::expr_fn::{coalesce, sqrt};
 use datafusion::functions_aggregate::min_max::{max_udaf, min_udaf};

@@ -17,7 +17,7 @@
 use std::sync::Arc;
 
 use apiary_dialect::session;
-use datafusion::common::tree_node::TreeNode;
+use apiary_exec::tree::Walk;
 use datafusion::common::{DFSchema, JoinType, Result};
 use datafusion::functions::expr_fn::coalesce;
 use datafusion::logical_expr::expr::AggregateFunction;

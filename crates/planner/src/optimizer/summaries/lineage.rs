@@ -7,9 +7,10 @@
 use std::sync::Arc;
 
 use apiary_exec::scan;
+use apiary_exec::tree::Walk;
 use apiary_table::{Bound, ColumnStats, Outline, TableName};
 use datafusion::catalog::TableProvider;
-use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
+use datafusion::common::tree_node::{Transformed, TransformedResult};
 use datafusion::common::{Column, DFSchema, JoinType, Result, TableReference};
 use datafusion::datasource::provider_as_source;
 use datafusion::execution::SessionState;

@@ -38,6 +38,7 @@ mod windows;
 use std::cell::{Cell, RefCell};
 
 use apiary_exec::runtime::cancel;
+use apiary_exec::tree::PlanWalk;
 use arrow::datatypes::DataType;
 use datafusion::catalog::TableProvider;
 use datafusion::common::tree_node::{Transformed, TransformedResult};
@@ -118,7 +119,7 @@ impl Draft {
     fn finish(self, session: &SessionState) -> Result<LogicalPlan> {
         cancel::check()?;
         let refresh = |node: LogicalPlan| node.recompute_schema().map(Transformed::yes);
-        let plan = self.plan.data.transform_up_with_subqueries(refresh).data()?;
+        let plan = self.plan.data.transform_up_deep(refresh).data()?;
         apiary_dialect::session::optimize_again(session, plan)
     }
 }
@@ -137,7 +138,7 @@ impl<'a> Planner<'a> {
     fn draft(self, plan: LogicalPlan) -> Result<Draft> {
         cancel::check()?;
         let mut report = Report::default();
-        let bounded = plan.transform_up_with_subqueries(|node| bounds::add(&self, node))?;
+        let bounded = plan.transform_up_deep(|node| bounds::add(&self, node))?;
         let plan = bounded.transform_data(|plan| self.rewrite_all(plan, &mut report))?;
         Ok(Draft { plan, report, wanted: self.wanted.into_inner() })
     }
@@ -148,7 +149,7 @@ impl<'a> Planner<'a> {
         plan: LogicalPlan,
         report: &mut Report,
     ) -> Result<Transformed<LogicalPlan>> {
-        plan.transform_down_with_subqueries(|node| {
+        plan.transform_down_deep(|node| {
             Ok(self.rewrite(&node, report)?.map_or(Transformed::no(node), Transformed::yes))
         })
     }

@@ -4,6 +4,7 @@
 //! It is run at the finest granularity that is cheap, and then at a finer one within what it has found,
 //! until few rows are left.
 
+use apiary_exec::tree::PlanWalk;
 use arrow::array::AsArray;
 use arrow::datatypes::{FieldRef, TimestampMicrosecondType};
 use datafusion::common::tree_node::Transformed;
@@ -38,7 +39,7 @@ pub(super) async fn rewrite<Found: Future<Output = Result<Option<SeriesTimes>>>>
 ) -> Rewritten {
     // Both passes meet the operators in the same order, whatever the second does to them.
     let (mut places, mut searches) = (0.., Vec::new());
-    plan.clone().transform_up_with_subqueries(|node| {
+    plan.clone().transform_up_deep(|node| {
         let place = places.next();
         if searches.len() < MOST_SEARCHES && suits(&node)? {
             let (key, search) =
@@ -56,7 +57,7 @@ pub(super) async fn rewrite<Found: Future<Output = Result<Option<SeriesTimes>>>>
         return Ok(None);
     }
     let (mut places, mut report) = (0.., Report::default());
-    let plan = plan.clone().transform_up_with_subqueries(|node| {
+    let plan = plan.clone().transform_up_deep(|node| {
         let place = places.next();
         let times = found.iter().find(|(it, _)| *it == place);
         let narrowed = times.map(|(_, times)| narrowed(&node, times)).transpose()?.flatten();

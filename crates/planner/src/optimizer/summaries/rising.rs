@@ -4,8 +4,9 @@
 //! last bit. NaN is the greatest float, and stays NaN. That is why a falling `e` will not do: a
 //! cell whose maximum is NaN does not know its greatest number.
 
+use apiary_exec::tree::Walk;
 use arrow::datatypes::DataType;
-use datafusion::common::tree_node::{Transformed, TreeNode};
+use datafusion::common::tree_node::Transformed;
 use datafusion::common::{DFSchema, Result, ScalarValue};
 use datafusion::logical_expr::expr::{Case, ScalarFunction};
 use datafusion::logical_expr::{BinaryExpr, Cast, Expr, ExprSchemable, Operator};

@@ -6,9 +6,10 @@ use std::sync::Arc;
 
 use apiary_bucket::Env;
 use apiary_exec::runtime::{Account, Class, Compute, Config, Runner};
+use apiary_exec::tree::Walk;
 use apiary_lab::queries::random;
 use apiary_planner::optimizer::{bulk, fusion};
-use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
+use datafusion::common::tree_node::TreeNodeRecursion;
 use datafusion::common::{Result, resources_err};
 use datafusion::execution::memory_pool::{MemoryPool, MemoryReservation};
 use datafusion::execution::runtime_env::RuntimeEnv;

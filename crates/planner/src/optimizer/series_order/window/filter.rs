@@ -5,9 +5,10 @@
 //! The physical form of a window function does not show its `FILTER`. For an aggregate that passes
 //! over NULLs, the condition can go into an argument instead.
 
+use apiary_exec::tree::{PlanWalk, Walk};
 use datafusion::common::Result;
 use datafusion::common::config::ConfigOptions;
-use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
+use datafusion::common::tree_node::{Transformed, TransformedResult};
 use datafusion::logical_expr::expr_rewriter::NamePreserver;
 use datafusion::logical_expr::{Expr, LogicalPlan, when};
 use datafusion::optimizer::AnalyzerRule;
@@ -18,12 +19,12 @@ pub struct FilterWindowArguments;
 
 impl AnalyzerRule for FilterWindowArguments {
     fn analyze(&self, plan: LogicalPlan, _: &ConfigOptions) -> Result<LogicalPlan> {
-        let rewritten = plan.transform_up_with_subqueries(|node| {
+        let rewritten = plan.transform_up_deep(|node| {
             if !matches!(node, LogicalPlan::Window(_)) {
                 return Ok(Transformed::no(node));
             }
             let names = NamePreserver::new(&node);
-            node.map_expressions(|expr| {
+            node.map_exprs(|expr| {
                 let name = names.save(&expr);
                 Ok(expr.transform_up(move_filter)?.update_data(|expr| name.restore(expr)))
             })

@@ -17,8 +17,9 @@ use std::sync::Arc;
 
 use apiary_exec::runtime::rewrites::{Rewrite, Rewrites};
 use apiary_exec::scan::as_batches;
+use apiary_exec::tree::Walk;
 use datafusion::common::config::ConfigOptions;
-use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
+use datafusion::common::tree_node::{Transformed, TreeNodeRecursion};
 use datafusion::common::{Result, internal_datafusion_err};
 use datafusion::execution::{SendableRecordBatchStream, TaskContext};
 use datafusion::physical_expr::OrderingRequirements;

@@ -39,8 +39,9 @@ mod subject;
 
 use std::collections::BTreeMap;
 
+use apiary_exec::tree::{PlanWalk, Walk};
 use datafusion::common::Result;
-use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
+use datafusion::common::tree_node::{Transformed, TransformedResult};
 use datafusion::logical_expr::LogicalPlan;
 use futures::future::try_join_all;
 
@@ -68,7 +69,7 @@ pub async fn rewrite(
     }
     // Plans that read different files can be equal, so an operator is known by its number.
     let (mut candidates, mut numbers) = (Vec::new(), 0..);
-    plan.clone().transform_up_with_subqueries(|node| {
+    plan.clone().transform_up_deep(|node| {
         let number = numbers.next();
         if let LogicalPlan::Aggregate(aggregate) = &node
             && candidates.len() < MOST_CANDIDATES
@@ -90,10 +91,10 @@ pub async fn rewrite(
         return Ok(None);
     }
     let mut numbers = 0..;
-    let plan = plan.clone().transform_up_with_subqueries(|node| {
+    let plan = plan.clone().transform_up_deep(|node| {
         Ok(replacements.remove(&numbers.next()).map_or(Transformed::no(node), Transformed::yes))
     });
     let refresh = |node: LogicalPlan| node.recompute_schema().map(Transformed::yes);
-    let plan = plan.data()?.transform_up_with_subqueries(refresh).data()?;
+    let plan = plan.data()?.transform_up_deep(refresh).data()?;
     session::optimize_again(&planning.state, plan).map(Some)
 }

@@ -8,11 +8,12 @@
 use std::collections::BTreeSet;
 use std::hash::{Hash, Hasher};
 
+use apiary_exec::tree::Walk;
 use apiary_swarm::Build;
 use apiary_table::Snapshot;
 use apiary_upkeep::partials::Shape;
 use datafusion::common::JoinType::{RightAnti, RightMark, RightSemi};
-use datafusion::common::tree_node::{Transformed, TreeNode};
+use datafusion::common::tree_node::Transformed;
 use datafusion::common::{Column, DFSchema};
 use datafusion::config::ConfigOptions;
 use datafusion::logical_expr::utils::split_conjunction;

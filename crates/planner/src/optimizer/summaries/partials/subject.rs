@@ -3,10 +3,11 @@
 use std::sync::Arc;
 
 use apiary_exec::scan::{Stretches, skipping};
+use apiary_exec::tree::Walk;
 use apiary_table::{DataFile, Snapshot};
 use apiary_upkeep::partials::Extent;
 use arrow::datatypes::FieldRef;
-use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
+use datafusion::common::tree_node::{Transformed, TransformedResult};
 use datafusion::common::{DFSchema, Result, ScalarValue, internal_datafusion_err};
 use datafusion::execution::SessionState;
 use datafusion::logical_expr::utils::{conjunction, split_conjunction};
