@@ -3,10 +3,11 @@
 
 use std::process::ExitCode;
 
-#[expect(dead_code, reason = "this has a `main` of its own")]
-#[path = "../src/main.rs"]
-mod program;
+use apiary::allocator::Allocator;
+
+#[global_allocator]
+static ALLOCATOR: Allocator = Allocator;
 
 fn main() -> ExitCode {
-    program::run(apiary_swarm::Build(1))
+    apiary::program::run(apiary_swarm::Build(1))
 }

@@ -11,6 +11,7 @@ pub mod formats;
 mod last_words;
 mod load_record;
 mod media;
+pub mod program;
 pub mod server;
 mod settings;
 mod size;

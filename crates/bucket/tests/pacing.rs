@@ -506,10 +506,10 @@ async fn work_on_a_store_that_takes(profile: Profile, per_s: f64) -> Work {
         writes.lock().push(env.since(began));
         env.sleep(Duration::from_secs(1)).await;
     };
-    let users = join_all(nodes.iter().cycle().take(20).map(|it| ask(it)));
+    let users = join_all(nodes.iter().cycle().take(20).map(ask));
     let sent = || nodes.iter().map(|it| it.usage().gets + it.usage().puts).sum::<u64>();
     let before = sent();
-    env.timeout(minute, join(users, join_all(nodes.iter().map(|it| write(it))))).await;
+    env.timeout(minute, join(users, join_all(nodes.iter().map(write)))).await;
     let (mut waits, longest_write) = (waits.into_inner(), *writes.lock().iter().max().unwrap());
     waits.sort();
     let sent_per_s = (sent() - before) as f64 / minute.as_secs_f64();

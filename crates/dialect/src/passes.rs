@@ -12,7 +12,6 @@ use std::sync::Arc;
 
 use apiary_exec::scan::partials::PlanKeep;
 use apiary_exec::tree::PlanWalk;
-use async_trait::async_trait;
 use datafusion::catalog::Session;
 use datafusion::common::Result;
 use datafusion::common::tree_node::Transformed;
@@ -28,6 +27,7 @@ use datafusion::sql::parser::Statement as Tree;
 use datafusion::sql::planner::IdentNormalizer;
 use datafusion::sql::sqlparser::ast::Statement;
 use futures::FutureExt;
+use futures::future::BoxFuture;
 
 use crate::functions::grouping_sets::NameGroupingKeys;
 use crate::hidden_columns::{OrderHiddenKeys, with_join_keys_as_columns};
@@ -222,24 +222,44 @@ pub(crate) fn logical_rules() -> Vec<Arc<dyn OptimizerRule + Send + Sync>> {
 #[derive(Debug)]
 pub(crate) struct PhysicalPlanning;
 
-#[async_trait]
 impl QueryPlanner for PhysicalPlanning {
-    async fn create_physical_plan(
-        &self,
-        plan: &LogicalPlan,
-        session: &dyn Session,
-    ) -> Result<Arc<dyn ExecutionPlan>> {
-        let plan = plan.clone().transform_up_deep(|node| {
-            with_checked_arithmetic(node)?
-                .transform_data(|it| rewrite::expressions(it, lists_a_formula, with_varying_lists))?
-                .transform_data(with_guarded_operands)?
-                .transform_data(with_join_keys_as_columns)?
-                .transform_data(|it| with_plain_keys(it, session))
-        })?;
-        let planners: Vec<Arc<dyn ExtensionPlanner + Send + Sync>> =
-            vec![Arc::new(PlanOperators), Arc::new(PlanKeep), Arc::new(PlanMaterialize)];
-        let planner = DefaultPhysicalPlanner::with_extension_planners(planners);
-        planner.create_physical_plan(&plan.data, session).await
+    // Written out, since under `async_trait` the compiler takes seconds to prove that a plan is `Sync`.
+    fn create_physical_plan<'a, 'b, 'c, 'future>(
+        &'a self,
+        plan: &'b LogicalPlan,
+        session: &'c dyn Session,
+    ) -> BoxFuture<'future, Result<Arc<dyn ExecutionPlan>>>
+    where
+        'a: 'future,
+        'b: 'future,
+        'c: 'future,
+        Self: 'future,
+    {
+        self.physical_plan_of(plan, session)
+    }
+}
+
+impl PhysicalPlanning {
+    fn physical_plan_of<'a>(
+        &'a self,
+        plan: &'a LogicalPlan,
+        session: &'a dyn Session,
+    ) -> BoxFuture<'a, Result<Arc<dyn ExecutionPlan>>> {
+        Box::pin(async move {
+            let plan = plan.clone().transform_up_deep(|node| {
+                with_checked_arithmetic(node)?
+                    .transform_data(|it| {
+                        rewrite::expressions(it, lists_a_formula, with_varying_lists)
+                    })?
+                    .transform_data(with_guarded_operands)?
+                    .transform_data(with_join_keys_as_columns)?
+                    .transform_data(|it| with_plain_keys(it, session))
+            })?;
+            let planners: Vec<Arc<dyn ExtensionPlanner + Send + Sync>> =
+                vec![Arc::new(PlanOperators), Arc::new(PlanKeep), Arc::new(PlanMaterialize)];
+            let planner = DefaultPhysicalPlanner::with_extension_planners(planners);
+            planner.create_physical_plan(&plan.data, session).await
+        })
     }
 }
 

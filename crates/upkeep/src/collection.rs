@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use apiary_table::{Collected, Result, TableName, Tables};
-use async_trait::async_trait;
+use futures::future::BoxFuture;
 
 use crate::{Round, UpkeepTask};
 
@@ -15,16 +15,17 @@ const LOOK_AGAIN: Duration = Duration::from_secs(20);
 #[derive(Debug)]
 pub struct Collector(pub Tables);
 
-#[async_trait]
 impl UpkeepTask for Collector {
     fn name(&self) -> &'static str {
         "collection"
     }
 
-    async fn tend(&self, table: &TableName) -> Result<Round> {
-        let Collected { due_in, is_finished } = self.0.collect(table).await?;
-        // An idle table needs rounds too: its history runs out, and after that late uploads land.
-        let at_latest = (!is_finished).then_some(due_in);
-        Ok(Round { if_changed: due_in.min(LOOK_AGAIN), at_latest, routine: Some(due_in) })
+    fn tend<'a>(&'a self, table: &'a TableName) -> BoxFuture<'a, Result<Round>> {
+        Box::pin(async move {
+            let Collected { due_in, is_finished } = self.0.collect(table).await?;
+            // An idle table needs rounds too: its history runs out, and after that late uploads land.
+            let at_latest = (!is_finished).then_some(due_in);
+            Ok(Round { if_changed: due_in.min(LOOK_AGAIN), at_latest, routine: Some(due_in) })
+        })
     }
 }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use apiary_table::{Result, TableName, Tables};
-use async_trait::async_trait;
+use futures::future::BoxFuture;
 
 use crate::{Round, UpkeepTask};
 
@@ -17,17 +17,18 @@ const IF_A_RUN_IS_LOST: Duration = Duration::from_secs(300);
 #[derive(Debug)]
 pub struct KeyIndexer(pub Tables);
 
-#[async_trait]
 impl UpkeepTask for KeyIndexer {
     fn name(&self) -> &'static str {
         "indexing keys"
     }
 
-    async fn tend(&self, table: &TableName) -> Result<Round> {
-        let if_changed =
-            if self.0.remake_keys(table).await? { IF_CHANGED } else { IF_A_RUN_IS_LOST };
-        let has_more = self.0.index_keys(table).await?;
-        let at_latest = has_more.then_some(Duration::ZERO);
-        Ok(Round { if_changed, at_latest, routine: None })
+    fn tend<'a>(&'a self, table: &'a TableName) -> BoxFuture<'a, Result<Round>> {
+        Box::pin(async move {
+            let if_changed =
+                if self.0.remake_keys(table).await? { IF_CHANGED } else { IF_A_RUN_IS_LOST };
+            let has_more = self.0.index_keys(table).await?;
+            let at_latest = has_more.then_some(Duration::ZERO);
+            Ok(Round { if_changed, at_latest, routine: None })
+        })
     }
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use apiary_swarm::{FEWEST_ON_CALL, Member};
 use apiary_table::{Error, Result, TableName, Tables};
-use async_trait::async_trait;
+use futures::future::BoxFuture;
 
 use crate::{Round, UpkeepTask};
 
@@ -29,22 +29,23 @@ impl OnCall {
     }
 }
 
-#[async_trait]
 impl UpkeepTask for OnCall {
     fn name(&self) -> &'static str {
         "keeping nodes on call"
     }
 
-    async fn tend(&self, table: &TableName) -> Result<Round> {
-        let rows: u64 = match self.tables.partial_snapshot(table).await {
-            Err(Error::NotFound(_)) => 0,
-            snapshot => snapshot?.rows(),
-        };
-        // Nodes hear of it before a growing table needs them, and some are there to replace those that rest.
-        let scanning = (self.scanning_nodes)(rows.saturating_add(rows / 8));
-        let nodes = scanning + scanning / 3;
-        self.member.keep_on_call(nodes).await?;
-        let at_latest = (nodes > FEWEST_ON_CALL).then_some(REPEAT_EVERY);
-        Ok(Round { if_changed: IF_CHANGED, at_latest, routine: None })
+    fn tend<'a>(&'a self, table: &'a TableName) -> BoxFuture<'a, Result<Round>> {
+        Box::pin(async move {
+            let rows: u64 = match self.tables.partial_snapshot(table).await {
+                Err(Error::NotFound(_)) => 0,
+                snapshot => snapshot?.rows(),
+            };
+            // Nodes hear of it before a growing table needs them, and some are there to replace those that rest.
+            let scanning = (self.scanning_nodes)(rows.saturating_add(rows / 8));
+            let nodes = scanning + scanning / 3;
+            self.member.keep_on_call(nodes).await?;
+            let at_latest = (nodes > FEWEST_ON_CALL).then_some(REPEAT_EVERY);
+            Ok(Round { if_changed: IF_CHANGED, at_latest, routine: None })
+        })
     }
 }

@@ -3,10 +3,10 @@
 use std::time::Duration;
 
 use apiary_table::{Result, TableName};
-use async_trait::async_trait;
+use futures::future::BoxFuture;
 
 /// One kind of upkeep. Upkeep tasks run side by side, so a slow one holds up no other.
-#[async_trait]
+// Under `async_trait` the compiler proves for each kind anew that the tables are `Sync`, which takes it a minute.
 pub trait UpkeepTask: Send + Sync + 'static {
     /// What the logs call it.
     fn name(&self) -> &'static str;
@@ -15,7 +15,7 @@ pub trait UpkeepTask: Send + Sync + 'static {
     ///
     /// The first round comes when this node starts to look after the table. A round may be dropped
     /// at any point, and other nodes may be in one too. After an error it is tried again.
-    async fn tend(&self, table: &TableName) -> Result<Round>;
+    fn tend<'a>(&'a self, table: &'a TableName) -> BoxFuture<'a, Result<Round>>;
 }
 
 /// When the next round of an upkeep task is wanted.

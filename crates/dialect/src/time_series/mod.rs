@@ -18,7 +18,6 @@ use std::sync::Arc;
 use apiary_exec::tree::Walk;
 use arrow::array::{Array, ArrayRef, RecordBatch, UInt32Array, new_null_array};
 use arrow::compute::take;
-use async_trait::async_trait;
 use datafusion::catalog::Session;
 use datafusion::common::{DFSchema, Result, not_impl_err};
 use datafusion::logical_expr::physical_planning_context::PhysicalPlanningContext;
@@ -28,6 +27,7 @@ use datafusion::logical_expr::{
 use datafusion::physical_expr::PhysicalExpr;
 use datafusion::physical_plan::ExecutionPlan;
 use datafusion::physical_planner::{ExtensionPlanner, PhysicalPlanner};
+use futures::future::BoxFuture;
 
 pub use self::as_of::{AsOfJoin, AsOfJoinExec, PushFiltersBelowAsOfJoins};
 use self::gap_fill::GapFill;
@@ -49,13 +49,37 @@ pub fn functions() -> impl Iterator<Item = Arc<ScalarUDF>> {
 /// Gives the logical operators of this folder their physical ones.
 pub struct PlanOperators;
 
-#[async_trait]
 impl ExtensionPlanner for PlanOperators {
-    async fn plan_extension(
+    // Written out, since under `async_trait` the compiler takes seconds to prove that a plan is `Sync`.
+    fn plan_extension<'a, 'b, 'c, 'd, 'e, 'f, 'g, 'h, 'future>(
+        &'a self,
+        planner: &'b dyn PhysicalPlanner,
+        node: &'c dyn UserDefinedLogicalNode,
+        _: &'d [&'e LogicalPlan],
+        inputs: &'f [Plan],
+        session: &'g dyn Session,
+        context: &'h PhysicalPlanningContext,
+    ) -> BoxFuture<'future, Result<Option<Plan>>>
+    where
+        'a: 'future,
+        'b: 'future,
+        'c: 'future,
+        'd: 'future,
+        'e: 'future,
+        'f: 'future,
+        'g: 'future,
+        'h: 'future,
+        Self: 'future,
+    {
+        Box::pin(std::future::ready(self.operator_for(planner, node, inputs, session, context)))
+    }
+}
+
+impl PlanOperators {
+    fn operator_for(
         &self,
         planner: &dyn PhysicalPlanner,
         node: &dyn UserDefinedLogicalNode,
-        _: &[&LogicalPlan],
         inputs: &[Plan],
         session: &dyn Session,
         context: &PhysicalPlanningContext,

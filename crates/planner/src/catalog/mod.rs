@@ -19,7 +19,6 @@ use apiary_table::{
 };
 use arrow::array::RecordBatch;
 use arrow::datatypes::{DataType, Field, SchemaRef};
-use async_trait::async_trait;
 use chrono::{DateTime, Utc};
 use datafusion::catalog::{Session, TableProvider};
 use datafusion::common::internal_err;
@@ -33,6 +32,7 @@ use datafusion::physical_expr::PhysicalExpr;
 use datafusion::physical_optimizer::pruning::{PruningPredicate, PruningPredicateBuilder};
 use datafusion::physical_plan::ExecutionPlan;
 use futures::StreamExt;
+use futures::future::BoxFuture;
 use futures::future::join_all;
 use parking_lot::Mutex;
 
@@ -397,7 +397,6 @@ impl PinnedTable {
     }
 }
 
-#[async_trait]
 impl TableProvider for PinnedTable {
     fn schema(&self) -> SchemaRef {
         Arc::clone(&self.schema)
@@ -418,7 +417,27 @@ impl TableProvider for PinnedTable {
         Ok(vec![TableProviderFilterPushDown::Inexact; filters.len()])
     }
 
-    async fn scan(
+    // Written out, since under `async_trait` the compiler takes seconds to prove that a plan is `Sync`.
+    fn scan<'a, 'b, 'c, 'd, 'future>(
+        &'a self,
+        session: &'b dyn Session,
+        projection: Option<&'c Vec<usize>>,
+        filters: &'d [Expr],
+        limit: Option<usize>,
+    ) -> BoxFuture<'future, datafusion::common::Result<Arc<dyn ExecutionPlan>>>
+    where
+        'a: 'future,
+        'b: 'future,
+        'c: 'future,
+        'd: 'future,
+        Self: 'future,
+    {
+        Box::pin(std::future::ready(self.scan_of(session, projection, filters, limit)))
+    }
+}
+
+impl PinnedTable {
+    fn scan_of(
         &self,
         session: &dyn Session,
         projection: Option<&Vec<usize>>,

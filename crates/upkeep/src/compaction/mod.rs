@@ -30,7 +30,7 @@ use apiary_bucket::{Moment, Task};
 use apiary_swarm::Member;
 use apiary_swarm::jobs::Jobs;
 use apiary_table::{Definition, Error, Result, Snapshot, TableName};
-use async_trait::async_trait;
+use futures::future::BoxFuture;
 use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
@@ -144,30 +144,31 @@ impl Compactor {
     }
 }
 
-#[async_trait]
 impl UpkeepTask for Compactor {
     fn name(&self) -> &'static str {
         "compaction"
     }
 
-    async fn tend(&self, table: &TableName) -> Result<Round> {
-        let mut desk = self.desks.lock().remove(table).unwrap_or_default();
-        // Before the snapshot is taken, so that it shows all that they did.
-        if let Some(heavy) = desk.heavy.take_if(|heavy| heavy.is_finished()) {
-            desk.taken.clear();
-            for ending in heavy.await {
-                desk.note(ending, self.crew.member.bucket().env().now());
+    fn tend<'a>(&'a self, table: &'a TableName) -> BoxFuture<'a, Result<Round>> {
+        Box::pin(async move {
+            let mut desk = self.desks.lock().remove(table).unwrap_or_default();
+            // Before the snapshot is taken, so that it shows all that they did.
+            if let Some(heavy) = desk.heavy.take_if(|heavy| heavy.is_finished()) {
+                desk.taken.clear();
+                for ending in heavy.await {
+                    desk.note(ending, self.crew.member.bucket().env().now());
+                }
             }
-        }
-        let at_latest = match self.merger.tables().snapshot_for_upkeep(table).await {
-            Ok(snapshot) => self.round(&snapshot, &mut desk).await,
-            Err(Error::NotFound(_)) => Ok(None),
-            Err(error) => Err(error),
-        };
-        if !matches!(at_latest, Ok(None)) {
-            self.desks.lock().insert(table.clone(), desk);
-        }
-        Ok(Round { if_changed: PACE, at_latest: at_latest?, routine: None })
+            let at_latest = match self.merger.tables().snapshot_for_upkeep(table).await {
+                Ok(snapshot) => self.round(&snapshot, &mut desk).await,
+                Err(Error::NotFound(_)) => Ok(None),
+                Err(error) => Err(error),
+            };
+            if !matches!(at_latest, Ok(None)) {
+                self.desks.lock().insert(table.clone(), desk);
+            }
+            Ok(Round { if_changed: PACE, at_latest: at_latest?, routine: None })
+        })
     }
 }
 

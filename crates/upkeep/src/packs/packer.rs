@@ -11,7 +11,7 @@ use std::time::Duration;
 use apiary_bucket::{Bucket, Moment};
 use apiary_swarm::jobs::Runner;
 use apiary_table::{DataFile, Snapshot, TableName, Tables};
-use async_trait::async_trait;
+use futures::future::BoxFuture;
 use parking_lot::Mutex;
 
 use super::closed::{self, Closer, Views};
@@ -74,41 +74,42 @@ struct KeptIndex<M> {
     read_whole_at: Moment,
 }
 
-#[async_trait]
 impl<K: Maker> UpkeepTask for Packer<K> {
     fn name(&self) -> &'static str {
         "packing summaries"
     }
 
-    async fn tend(&self, table: &TableName) -> apiary_table::Result<Round> {
-        let snapshot = match self.workshop.tables.snapshot_for_upkeep(table).await {
-            Err(apiary_table::Error::NotFound(_)) => None,
-            snapshot => Some(snapshot?),
-        };
-        let (bucket, before) = (&self.workshop.bucket, self.index(table).await?);
-        let swept = self.sweep_if_due(table, &before).await?;
-        let (mut after, mut again) = (Index::default(), None);
-        if let Some(snapshot) = &snapshot {
-            // Thousands of tables may be waiting for their index, and should take little memory meanwhile.
-            (after, again) = Box::pin(self.update(snapshot, &before, &swept)).await?;
-        }
-        if (!before.0.is_empty() || !after.0.is_empty() || again == Some(RETRY))
-            && let Some(last) = self.swept.lock().get_mut(table)
-        {
-            last.is_still_bare = false;
-        }
-        match &after {
-            after if *after == *before => {}
-            Index(none) if none.is_empty() => bucket.delete(&[index_key(table)]).await?,
-            after => bucket.put(&index_key(table), after.encode()).await?,
-        }
-        let Pace { rest, grace, .. } = self.pace;
-        // Even a table without packs is swept now and then, since a part or an index may land late.
-        let is_tidy = !swept.may_have_left_garbage && after == *before;
-        Ok(Round {
-            if_changed: again.unwrap_or(2 * rest),
-            at_latest: again.or((!is_tidy).then_some(grace)),
-            routine: Some(grace * GRACES_PER_IDLE_SWEEP),
+    fn tend<'a>(&'a self, table: &'a TableName) -> BoxFuture<'a, apiary_table::Result<Round>> {
+        Box::pin(async move {
+            let snapshot = match self.workshop.tables.snapshot_for_upkeep(table).await {
+                Err(apiary_table::Error::NotFound(_)) => None,
+                snapshot => Some(snapshot?),
+            };
+            let (bucket, before) = (&self.workshop.bucket, self.index(table).await?);
+            let swept = self.sweep_if_due(table, &before).await?;
+            let (mut after, mut again) = (Index::default(), None);
+            if let Some(snapshot) = &snapshot {
+                // Thousands of tables may be waiting for their index, and should take little memory meanwhile.
+                (after, again) = Box::pin(self.update(snapshot, &before, &swept)).await?;
+            }
+            if (!before.0.is_empty() || !after.0.is_empty() || again == Some(RETRY))
+                && let Some(last) = self.swept.lock().get_mut(table)
+            {
+                last.is_still_bare = false;
+            }
+            match &after {
+                after if *after == *before => {}
+                Index(none) if none.is_empty() => bucket.delete(&[index_key(table)]).await?,
+                after => bucket.put(&index_key(table), after.encode()).await?,
+            }
+            let Pace { rest, grace, .. } = self.pace;
+            // Even a table without packs is swept now and then, since a part or an index may land late.
+            let is_tidy = !swept.may_have_left_garbage && after == *before;
+            Ok(Round {
+                if_changed: again.unwrap_or(2 * rest),
+                at_latest: again.or((!is_tidy).then_some(grace)),
+                routine: Some(grace * GRACES_PER_IDLE_SWEEP),
+            })
         })
     }
 }

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use apiary_bucket::Listed;
 use apiary_table::{Checksums, Error, Result, Snapshot, TableName, Tables};
-use async_trait::async_trait;
+use futures::future::BoxFuture;
 use parking_lot::Mutex;
 
 use super::{FilesHash, Name, Partials, Sources, folder, list};
@@ -48,33 +48,39 @@ impl Partials {
     }
 }
 
-#[async_trait]
 impl UpkeepTask for Expiry {
     fn name(&self) -> &'static str {
         "expiring partial results"
     }
 
-    async fn tend(&self, table: &TableName) -> Result<Round> {
-        let Partials { bucket, limits, .. } = &self.partials;
-        let mut objects = list(bucket, &folder(table)).await?;
-        let (has_any, known) = (!objects.is_empty(), self.tables.known_history(table));
-        let snapshot = if has_any || known.is_none() { self.snapshot(table).await? } else { None };
-        let (count, bytes) =
-            snapshot.as_ref().map_or((0, 0), |it| (limits.objects, limits.bytes_for(it)));
-        let surplus = self.partials.surplus(objects.clone(), count, bytes);
-        self.partials.delete(table, &surplus).await?;
-        objects.retain(|object| !surplus.contains(&object.key));
+    fn tend<'a>(&'a self, table: &'a TableName) -> BoxFuture<'a, Result<Round>> {
+        Box::pin(async move {
+            let Partials { bucket, limits, .. } = &self.partials;
+            let mut objects = list(bucket, &folder(table)).await?;
+            let (has_any, known) = (!objects.is_empty(), self.tables.known_history(table));
+            let snapshot =
+                if has_any || known.is_none() { self.snapshot(table).await? } else { None };
+            let (count, bytes) =
+                snapshot.as_ref().map_or((0, 0), |it| (limits.objects, limits.bytes_for(it)));
+            let surplus = self.partials.surplus(objects.clone(), count, bytes);
+            self.partials.delete(table, &surplus).await?;
+            objects.retain(|object| !surplus.contains(&object.key));
 
-        let (routine, earlier) =
-            (limits.lifetime / SWEEPS_PER_LIFETIME, self.current.lock().remove(table));
-        let mut history = snapshot.as_ref().map(|it| it.definition().options.history).or(known);
-        if let Some(snapshot) = snapshot.filter(|_| !objects.is_empty()) {
-            let seen = self.trim_all(&snapshot, objects, earlier.unwrap_or_default()).await?;
-            history = seen.into_values().flatten().map(|(_, history)| history).min();
-        }
-        let pause = history
-            .map_or(routine, |it| (it / SWEEPS_PER_HISTORY).max(SHORTEST_PAUSE).min(routine));
-        Ok(Round { if_changed: pause, at_latest: has_any.then_some(pause), routine: Some(routine) })
+            let (routine, earlier) =
+                (limits.lifetime / SWEEPS_PER_LIFETIME, self.current.lock().remove(table));
+            let mut history = snapshot.as_ref().map(|it| it.definition().options.history).or(known);
+            if let Some(snapshot) = snapshot.filter(|_| !objects.is_empty()) {
+                let seen = self.trim_all(&snapshot, objects, earlier.unwrap_or_default()).await?;
+                history = seen.into_values().flatten().map(|(_, history)| history).min();
+            }
+            let pause = history
+                .map_or(routine, |it| (it / SWEEPS_PER_HISTORY).max(SHORTEST_PAUSE).min(routine));
+            Ok(Round {
+                if_changed: pause,
+                at_latest: has_any.then_some(pause),
+                routine: Some(routine),
+            })
+        })
     }
 }
 

@@ -131,8 +131,8 @@ async fn packs_in_the_index(node: &Node) -> Vec<String> {
         });
         [pack.key(0)].into_iter().chain(below).collect()
     }
-    let object = node.member.bucket().get("packs/readings/index.1").await.unwrap().unwrap();
-    Index::decode(&object.bytes).unwrap().0.iter().flat_map(keys).collect()
+    let object = node.member.bucket().get("packs/readings/index.1").await.expect("a store").expect("an index");
+    Index::decode(&object.bytes).expect("it is whole").0.iter().flat_map(keys).collect()
 }
 
 #[tokio::test(start_paused = true)]

@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use apiary_bucket::sim::{Event, Profile, SimStore};
 use apiary_table::{Alteration, Result, TableName};
 use apiary_upkeep::{Round, Upkeep, UpkeepTask};
-use async_trait::async_trait;
+use futures::future::BoxFuture;
 use tokio::time::sleep;
 
 use crate::audit::Audit;
@@ -72,15 +72,16 @@ async fn an_idle_table_costs_each_node_a_few_reads_a_minute() {
 /// An upkeep task whose first round panics. It counts its rounds.
 struct Clumsy(AtomicUsize);
 
-#[async_trait]
 impl UpkeepTask for Clumsy {
     fn name(&self) -> &'static str {
         "clumsiness"
     }
 
-    async fn tend(&self, _: &TableName) -> Result<Round> {
-        assert!(self.0.fetch_add(1, Ordering::Relaxed) > 0, "the first round goes wrong");
-        Ok(Round { if_changed: seconds(1), at_latest: None, routine: None })
+    fn tend<'a>(&'a self, _: &'a TableName) -> BoxFuture<'a, Result<Round>> {
+        Box::pin(async move {
+            assert!(self.0.fetch_add(1, Ordering::Relaxed) > 0, "the first round goes wrong");
+            Ok(Round { if_changed: seconds(1), at_latest: None, routine: None })
+        })
     }
 }
 
@@ -97,16 +98,17 @@ async fn an_upkeep_task_that_panics_is_run_again() {
 /// An upkeep task that wants a round only twice a day, as that of expiring partials does. It counts its rounds.
 struct Seldom(AtomicUsize);
 
-#[async_trait]
 impl UpkeepTask for Seldom {
     fn name(&self) -> &'static str {
         "waiting"
     }
 
-    async fn tend(&self, _: &TableName) -> Result<Round> {
-        self.0.fetch_add(1, Ordering::Relaxed);
-        let half_a_day = seconds(12 * 3_600);
-        Ok(Round { if_changed: half_a_day, at_latest: Some(half_a_day), routine: None })
+    fn tend<'a>(&'a self, _: &'a TableName) -> BoxFuture<'a, Result<Round>> {
+        Box::pin(async move {
+            self.0.fetch_add(1, Ordering::Relaxed);
+            let half_a_day = seconds(12 * 3_600);
+            Ok(Round { if_changed: half_a_day, at_latest: Some(half_a_day), routine: None })
+        })
     }
 }
 
