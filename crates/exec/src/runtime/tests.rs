@@ -1,6 +1,6 @@
 //! How one node's threads and memory are shared out.
 
-use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
 
 use arrow::array::{ArrayRef, Int64Array};
 use datafusion::common::runtime::SpawnedTask;
@@ -47,7 +47,7 @@ where
     }
 }
 
-async fn having_had(runner: &Runner, cpu: Duration) -> Permit {
+pub(super) async fn having_had(runner: &Runner, cpu: Duration) -> Permit {
     let permit = light(runner).await;
     permit.account().task_is_ready();
     permit.account().task_starts();
@@ -459,6 +459,9 @@ async fn a_full_node_empties_its_cache_first_and_never_stops_a_query_that_has_ta
         fn clear(&self) {
             self.0.store(0, SeqCst);
         }
+        fn set_capacity(&self, bytes: usize) {
+            self.0.fetch_min(bytes, SeqCst);
+        }
     }
     // The test's own process is larger than this.
     let config =
@@ -474,21 +477,6 @@ async fn a_full_node_empties_its_cache_first_and_never_stops_a_query_that_has_ta
     assert_eq!((stopped, cache.bytes()), (Some(()), 0));
     runner.env.sleep(Duration::from_millis(600)).await;
     assert!(!idle.share.stopped.is_cancelled());
-}
-
-#[tokio::test]
-async fn a_worker_that_holds_much_is_replaced_only_when_the_node_needs_the_room() {
-    let memory = Memory::new(Env::system(), 640 << 20);
-    let verdicts = |heap_mib: usize, cached_mib: usize, node_percent| {
-        let (heap_bytes, cached_bytes) = (heap_mib << 20, cached_mib << 20);
-        let idle = memory::Idle { heap_bytes, cached_bytes, node_percent };
-        (idle.fills_the_node(&memory), idle.crowds_a_lone_query(&memory))
-    };
-    assert_eq!(verdicts(230, 100, 52), (false, false));
-    assert_eq!(verdicts(230, 10, 52), (false, true));
-    assert_eq!(verdicts(330, 100, 68), (true, true));
-    // A fresh worker would not help, since the other process has the memory.
-    assert_eq!(verdicts(150, 100, 68), (false, false));
 }
 
 #[tokio::test]
@@ -511,4 +499,46 @@ async fn a_crowd_loses_its_newest_queries_unless_they_are_small_or_have_sent_row
     assert_eq!(Vec::from_iter(stopped), [8, 11]);
     assert!(shares[8].blame(Error::stopped()).may_fit_alone());
     assert_eq!(shares[8].next_class(), Class::Heavy);
+}
+
+/// Sleeping stands for waiting for a core.
+#[tokio::test]
+async fn a_thread_that_works_for_nobody_is_stuck_only_once_it_has_used_seconds_of_a_processor() {
+    let (runner, tick) = (runner(), Duration::from_millis(20));
+    let (permit, scheduler) = (light(&runner).await, runner.compute.scheduler());
+    let (starved, done) = (Arc::new(AtomicBool::new(false)), Arc::new(AtomicBool::new(false)));
+    let (is_starved, is_done) = (Arc::clone(&starved), Arc::clone(&done));
+    let _planning = permit.run(async move {
+        while !is_done.load(SeqCst) {
+            if is_starved.load(SeqCst) {
+                std::thread::sleep(tick);
+            }
+        }
+        Ok(())
+    });
+    while !permit.account().is_running() {
+        runner.env.sleep(tick).await;
+    }
+    drop(permit);
+    while scheduler.waste().is_empty() {
+        runner.env.sleep(tick).await;
+    }
+    starved.store(true, SeqCst);
+    runner.env.sleep(Duration::from_secs(5)).await;
+    let was_stuck = runner.has_stuck_threads(true);
+    starved.store(false, SeqCst);
+    while !runner.has_stuck_threads(true) {
+        runner.env.sleep(tick).await;
+    }
+    let waste = scheduler.waste().remove(0);
+    done.store(true, SeqCst);
+    assert!(!was_stuck && waste.cpu > Duration::from_secs(4), "{was_stuck}, {waste:?}");
+}
+
+#[tokio::test]
+async fn a_query_is_not_too_large_for_what_was_there_before_it_or_for_what_the_node_has_taken() {
+    let runner = runner();
+    let permit = runner.admit(Class::Alone, &Account::default()).await.unwrap();
+    assert_eq!([9, 11].map(|it| permit.share.is_too_large_at(it * PERCENT, 0)), [false, true]);
+    assert_eq!([4, 6].map(|it| runner.memory.crowds(&permit.share, it * PERCENT)), [false, true]);
 }
