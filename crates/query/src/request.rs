@@ -2,14 +2,15 @@
 
 use std::borrow::Cow;
 use std::collections::BTreeMap;
-use std::sync::Arc;
 
 use apiary_dialect::time_zone::TimeZone;
 use apiary_exec::runtime::{Account, Rows};
 use apiary_planner::sql::scope::Scope;
 use apiary_table::{Snapshot, Transaction};
+use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
 use chrono::{DateTime, Utc};
+use futures::{StreamExt, stream};
 
 /// One statement to execute.
 #[derive(Debug, Clone, Default)]
@@ -90,8 +91,13 @@ impl Answer {
         self.schema.metadata().get(NOTICE).map(String::as_str)
     }
 
-    pub(crate) fn with_notice(mut self, notice: String) -> Answer {
-        Arc::make_mut(&mut self.schema).metadata.insert(NOTICE.to_owned(), notice);
-        self
+    /// The answer of a write, which is one batch.
+    pub(crate) fn of_write(
+        versions: BTreeMap<String, u64>,
+        mut rows: RecordBatch,
+        notice: Option<String>,
+    ) -> Answer {
+        rows.schema_metadata_mut().extend(notice.map(|it| (NOTICE.to_owned(), it)));
+        Answer { versions, schema: rows.schema(), stream: stream::iter([Ok(rows)]).boxed() }
     }
 }

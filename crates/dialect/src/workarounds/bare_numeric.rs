@@ -13,7 +13,7 @@
 //! ```
 //!
 //! DataFusion gives it ten places. Here a cast has more if its value is known to need them, and is [wide](super::wide_decimals)
-//! if that cannot be known. It fails for a value that needs more still, and a column [refuses](super::assignment) what it
+//! if that cannot be known. It fails for text that needs more still, or a float that would become 0, and a column [refuses](super::assignment) what it
 //! would have to round.
 
 use apiary_table::digits::Digits;

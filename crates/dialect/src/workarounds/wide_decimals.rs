@@ -26,7 +26,7 @@ const PLACES: i8 = 38;
 /// It holds every value of every decimal that a table can have.
 pub const WIDE: DataType = Decimal256(DIGITS, PLACES);
 
-/// For a float that is about to be rounded to few places. Unlike a [`WIDE`] one, it may lose those beyond its last.
+/// For a float that is about to be rounded to few places. Unlike a [`WIDE`] one, it may become 0.
 pub(super) const TO_BE_ROUNDED: DataType = Decimal256(DIGITS - 1, PLACES);
 
 /// Those of the column that is made for one. They leave room for an identifier of 20 digits.
@@ -63,8 +63,16 @@ pub(super) fn read(
     options: &CastOptions<'static>,
 ) -> Result<ArrayRef> {
     let Decimal256(digits, places) = *to else { unreachable!("it is only chosen for those") };
-    let excess = if *to == WIDE { Excess::Refuse } else { Excess::Round };
-    let of_text = |text: &str| match wide_decimal(text.trim(), digits, places, excess) {
+    // A float's last digits mean little, so it may lose some, but not all.
+    let number = |text: &str| match wide_decimal(text, digits, places, Excess::Round) {
+        Some(rounded)
+            if *to == WIDE && (rounded == i256::ZERO || values.data_type().is_string()) =>
+        {
+            wide_decimal(text, digits, places, Excess::Refuse)
+        }
+        rounded => rounded,
+    };
+    let of_text = |text: &str| match number(text.trim()) {
         None if !options.safe => exec_err!(
             "Cast error: expected a number of up to {digits} digits, {places} of them places, but found '{text:.60}'"
         ),

@@ -103,17 +103,15 @@ impl Engine {
         }
         let count: ArrayRef = Arc::new(UInt64Array::from(vec![count]));
         let rows = returned.map_or_else(|| RecordBatch::try_from_iter([("count", count)]), Ok)?;
-        let answer =
-            Answer { versions, schema: rows.schema(), stream: stream::iter([Ok(rows)]).boxed() };
         let views =
             if changes_rows { self.tables.views_with_figures(&table).await } else { Vec::new() };
-        if views.is_empty() {
-            return Ok(answer);
-        }
         let views = Vec::from_iter(views.iter().map(TableName::as_str)).join(", ");
-        Ok(answer.with_notice(format!(
-            "this did not reach the rows that have expired from {table}, which still count in the materialized view {views}"
-        )))
+        let notice = (!views.is_empty()).then(|| {
+            format!(
+                "this did not reach the rows that have expired from {table}, which still count in the materialized view {views}"
+            )
+        });
+        Ok(Answer::of_write(versions, rows, notice))
     }
 
     async fn run_write(

@@ -275,7 +275,7 @@ async fn a_column_of_text_is_never_taken_for_intervals() {
 #[tokio::test]
 async fn a_bare_numeric_of_over_38_places_is_refused_unless_it_is_rounded() {
     let node = Node::start(&store());
-    for value in ["1e-40", "1.5e-38", "'1e-40'"] {
+    for value in ["1e-40", "'1.5e-38'", "'1e-40'"] {
         for test in ["x::numeric > 0", "ceil(x::numeric)"] {
             let refusal = node.ask(&format!("SELECT {test} FROM (VALUES ({value})) AS t(x)")).await;
             assert!(
@@ -296,7 +296,7 @@ async fn a_quotient_beside_a_decimal_in_a_recursion_is_rounded_away_from_zero() 
         SELECT x::INT FROM t WHERE n = 2";
     assert_eq!(answer(sql).await, "3");
     let within = "WITH RECURSIVE t(n, x, y) AS (SELECT 1, 1 / 2.0, 0 UNION ALL SELECT n + 1, x + 2.0, (x + 2::NUMERIC)::INT FROM t WHERE n < 3)
-        SELECT y, round(x / 100, 2) FROM t WHERE n > 1";
+        SELECT y, round(x / 100, 2) FROM t WHERE n > 1 ORDER BY n";
     assert_eq!(answer(within).await, "3 0.03 5 0.05");
     let halved = "WITH RECURSIVE t(n, x) AS (SELECT 1, 5.0 UNION ALL SELECT n + 1, x / 2 FROM t WHERE n < 2) SELECT x::INT FROM t WHERE n = 2";
     assert_eq!(answer(halved).await, "3");
