@@ -34,6 +34,7 @@ Many figures were taken on a busy machine, and say so. See [where the main job s
 - [Bursts: keeping each prefix under S3's limit](bursts.md)
 - [Relieving a slow store, and getting over the loss of half](a-slow-store.md)
 - [Bulk transfers give way](bulk-transfers-give-way.md), [also to writes](writes-beside-scans.md), and [what makes progress is not started again](progress-is-not-raced.md)
+- [A few megabytes on an idle link](a-few-megabytes-on-an-idle-link.md), and [a store that says "slow down"](a-store-that-says-slow-down.md)
 - [Delays that are not a queue, and tiles that were fetched three times](delays-that-are-not-a-queue.md)
 - [Knowing that a node is cut off, without paying for it all month](health.md)
 - [Not trusting the store's answers](trusting-the-store.md), and [rebuilding the floors without trusting a listing](rebuilding-the-floors.md)
@@ -41,6 +42,7 @@ Many figures were taken on a busy machine, and say so. See [where the main job s
 
 **Questions**
 - [Exact summaries](summaries.md), and [packs of them](packs.md)
+- [Slices of a minute, and packs of every grain](finishing-the-pyramid.md)
 - [Summaries that know values](histograms.md)
 - [How many questions need no raw scan](fewer-raw-scans.md)
 - [One sensor's six months, over a thin link](one-sensor.md)
@@ -60,8 +62,8 @@ Many figures were taken on a busy machine, and say so. See [where the main job s
 - [Letting a join's small side restrict its large one](keys-sideways.md)
 - [The cache](the-cache.md)
 - [Keeping a node within its memory](query-memory.md), [the ways past it](past-the-memory-limit.md), and [the allocator](allocator.md)
-- [Running statements in a worker process](query-worker.md), [keeping that worker](keeping-the-worker.md), and [the node's own heap](the-nodes-heap.md)
-- [A light question beside heavy ones, when to spread, and the slow node](light-beside-heavy.md)
+- [Running statements in a worker process](query-worker.md), [keeping that worker](keeping-the-worker.md), [also when it is full or starved](a-full-worker-is-not-a-leaking-one.md), and [the node's own heap](the-nodes-heap.md)
+- [A light question beside heavy ones, when to spread, and the slow node](light-beside-heavy.md), and [on one core](one-core-for-the-light-question.md)
 - [Four small nodes against one large one: windows by time, cold scans, the slow node, spellings](four-nodes-and-one.md)
 
 **The swarm**
@@ -70,6 +72,7 @@ Many figures were taken on a busy machine, and say so. See [where the main job s
 - [Proving that every row is counted once](proving-exactly-once.md)
 - [Scheduling without a scheduler](scheduling-without-a-scheduler.md)
 - [Stragglers, zombies and poison](stragglers-zombies-and-poison.md)
+- [Racing late tasks, easing slow boards, and addressing work to disks](racing-late-tasks.md)
 - [Any number of deaths](any-number-of-deaths.md)
 - [Rolling upgrades: a job belongs to one build](rolling-upgrades.md)
 - [Keeping tasks with their data, and resting slow nodes](keeping-tasks-at-home.md)
@@ -125,6 +128,7 @@ Many figures were taken on a busy machine, and say so. See [where the main job s
 - [Queries full of ties](queries-full-of-ties.md)
 - [Tiles on cards, and shuffles that are left out](tiles-on-cards.md)
 - [What scans would have moved at the farm's size](scans-at-full-size.md), and [scans at a true share](scans-at-a-true-share.md)
+- [Planning a scan once](planning-once.md), with smaller jobs and more even shares
 - [Scans that still shuffled](scans-that-still-shuffled.md)
 - [Joining totals and extremes back to their rows](joining-totals-back.md)
 - [What a quantile uploads](uploads-of-quantiles.md)
@@ -135,6 +139,7 @@ Many figures were taken on a busy machine, and say so. See [where the main job s
 - [What the history checker and the reviews found](independent-checks.md), and [a review of changed tests](reviewing-changed-tests.md), with [a later one](reviewing-the-tests-changed-after-b51c7532.md)
 - [Reviewing the tests that may have been weakened](reviewing-the-weakened-tests.md), and [those that were changed for format 3](reviewing-the-tests-changed-for-format-3.md)
 - [Rows in doubt](rows-in-doubt.md): when a load refuses, and what `--only-new` leaves out.
+- [A loader without guesses](a-loader-without-guesses.md): one row in doubt refuses a file, and half a line is replaced only in the same file.
 - Reviewing the tests that changed after f851d74f: those [of writes, jobs and the checker](reviewing-the-tests-changed-after-f851d74f.md), [of stored data](reviewing-the-tests-of-stored-data.md), [of `--only-new` and several losses](reviewing-the-tests-of-only-new-and-of-several-losses.md), and [of resent types and blanked fields](reviewing-the-tests-of-resent-types-and-blanked-fields.md)
 - Reviewing the last changes: those [of resends and replacements](reviewing-the-tests-of-resends-and-replacements.md), [of rows in doubt](reviewing-the-tests-of-rows-in-doubt.md), [of repairs](reviewing-the-stricter-test-of-repairs.md), [the new limits](reviewing-the-new-limits.md), and [the last mends](reviewing-the-last-mends.md)
 - [One history checker](one-checker.md), and [a review of its model of resent lines](reviewing-the-model-of-resent-lines.md)

@@ -15,14 +15,19 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
+use crate::throttle::Throttle;
 use crate::{Env, Moment};
 
 /// The store is slow if most of the last few reads took longer than this. On a bad rural line, one in
 /// a hundred does.
 const SLOW: Duration = Duration::from_millis(500);
+/// One that is [throttling](crate::throttle) counts as this slow.
+const WHILE_THROTTLED: Duration = Duration::from_millis(501);
 const SAMPLES: usize = 15;
 /// An outage looks like a very slow store, but ends at once. So many quick reads in a row say that it has.
 const ALL_CLEAR: usize = 4;
+/// So does the node's word, to a process that has timed no read for this long.
+const STALE_AFTER: Duration = Duration::from_secs(2);
 /// Answers tell of a sudden jam too late, so it is also slow if most of so many have waited that long.
 const FEWEST_UNANSWERED: usize = 5;
 /// How many deferrable reads may be under way when the store is only just slow, and at the worst.
@@ -34,6 +39,7 @@ const PERMITS: u32 = 1_024;
 #[derive(Debug)]
 pub(crate) struct Backpressure {
     env: Env,
+    pub(crate) throttle: Throttle,
     reads: Mutex<Reads>,
     room: Arc<Semaphore>,
     /// Reads wait here first, so that each takes the share that is due when its turn comes.
@@ -48,6 +54,7 @@ struct Reads {
     /// How long the latest took to be answered or given up, retries included.
     latest: VecDeque<Duration>,
     median: Duration,
+    last_timed: Option<Moment>,
     /// How slow another process of this node finds the store.
     reported: Duration,
     /// Whether that process is using its half of the room.
@@ -67,6 +74,7 @@ impl Timing<'_> {
         let mut reads = self.backpressure.reads.lock();
         let took = self.backpressure.env.since(reads.unanswered[&self.number]);
         reads.latest.push_front(took);
+        reads.last_timed = Some(self.backpressure.env.now());
         if reads.latest.iter().take(ALL_CLEAR).all(|took| *took < SLOW / 2) {
             reads.latest.clear();
         }
@@ -84,6 +92,7 @@ impl Drop for Timing<'_> {
 impl Backpressure {
     pub(crate) fn new(env: Env) -> Backpressure {
         Backpressure {
+            throttle: Throttle::new(env.clone()),
             env,
             reads: Mutex::default(),
             room: Arc::new(Semaphore::new(PERMITS as usize)),
@@ -100,7 +109,14 @@ impl Backpressure {
     }
 
     pub(crate) fn note_reported(&self, slowness: Option<Duration>) {
-        self.reads.lock().reported = slowness.unwrap_or_default();
+        let mut reads = self.reads.lock();
+        reads.reported = slowness.unwrap_or_default();
+        // A query worker makes few reads that are timed, and would remember an outage long after its end.
+        if slowness.is_none() && reads.last_timed.is_some_and(|at| self.env.since(at) > STALE_AFTER)
+        {
+            reads.latest.clear();
+            reads.median = Duration::ZERO;
+        }
     }
 
     pub(crate) fn share_room(&self, is_shared: bool) {
@@ -118,7 +134,8 @@ impl Backpressure {
         let middle = unanswered.values().nth(unanswered.len() / 2);
         let middle = middle.filter(|_| unanswered.len() >= FEWEST_UNANSWERED);
         let waited = middle.map_or(Duration::ZERO, |&sent| self.env.since(sent));
-        Some(waited.max(*median).max(*reported)).filter(|slowness| *slowness > SLOW)
+        let slowness = Some(waited.max(*median).max(*reported)).filter(|slowness| *slowness > SLOW);
+        slowness.or_else(|| self.throttle.rate().map(|_| WHILE_THROTTLED))
     }
 
     /// Waits until a deferrable read may be sent. Keep the result until it has been answered.

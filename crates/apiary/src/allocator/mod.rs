@@ -12,6 +12,7 @@
 //!   out of work.
 //! - A query worker keeps the last few blocks that it has freed as [`spare`] ones, and may give back the pages of the rest.
 //!   A thread also keeps a few [`small`] ones until it runs out of work.
+//! - A query worker counts what it has [in use](in_use), and so knows how much the allocator wastes.
 //! - A query worker [ends](crate::last_words) rather than take the node past its limit. So does a task in quarantine.
 //! - The node ends a worker that holds the room which its own work needs.
 //!
@@ -22,6 +23,7 @@
 #![allow(unsafe_code, reason = "an allocator cannot be written without it")]
 
 mod heap;
+pub(crate) mod in_use;
 mod small;
 mod spare;
 
@@ -71,6 +73,7 @@ pub(crate) fn trim() {
 /// Only threads that last may call this.
 pub(crate) fn collect_thread() {
     small::start_afresh();
+    in_use::keep_own_count();
     let (looks, sweeps) = (LOOKS_SINCE_COLLECTION.get(), SWEEPS.load(Relaxed));
     if looks >= LOOKS_PER_COLLECTION || looks > 0 && SWEEPS_AT_COLLECTION.get() != sweeps {
         LOOKS_SINCE_COLLECTION.set(0);
@@ -94,10 +97,11 @@ fn sweep_for_ever() {
 /// Sizes always fit an `isize`: `Layout` promises it.
 #[inline]
 fn account(freed_bytes: usize, taken_bytes: usize) {
+    let growth = taken_bytes as isize - freed_bytes as isize;
+    in_use::add(growth);
     if !LIMITED.load(Relaxed) {
         return;
     }
-    let growth = taken_bytes as isize - freed_bytes as isize;
     if ROOM_BYTES.fetch_sub(growth, Relaxed) < growth {
         LIMITED.store(false, Relaxed); // Leaving may allocate.
         std::process::exit(EXIT_OVER_LIMIT);
@@ -167,6 +171,9 @@ pub(crate) enum Role {
 pub(crate) fn keep_within(limit_bytes: usize, role: Role) {
     if role == Role::Node && limit_bytes < COMPACT_BELOW_BYTES {
         heap::prefer_compact();
+    }
+    if role == Role::Worker {
+        in_use::start_counting();
     }
     std::thread::Builder::new().name("sweep".into()).spawn(sweep_for_ever).ok();
     if let Ok(statm) = File::open("/proc/self/statm") {
@@ -250,6 +257,14 @@ fn resident_of_others() -> Resident {
     others.filter_map(resident_of).fold(Resident::default(), Resident::with)
 }
 
+/// What the heap of this process, which has the size `own`, will come to with a block of `new_bytes` in place of one of
+/// `old_bytes`.
+fn heap_with(own: Resident, old_bytes: usize, new_bytes: usize) -> usize {
+    // The old block is held while it is copied, and the rest of the new one is written afterwards.
+    let written_bytes = old_bytes.max(new_bytes - old_bytes);
+    (own.heap_bytes + written_bytes).max(LARGE_BLOCKS_BYTES.load(Relaxed) + new_bytes - old_bytes)
+}
+
 impl Watch {
     fn percent(&self, bytes: usize) -> usize {
         bytes.div_ceil(self.limit_bytes / 100)
@@ -260,15 +275,12 @@ impl Watch {
     fn percent_with(&self, old_bytes: usize, new_bytes: usize) -> usize {
         let own = read_resident(&self.statm).unwrap_or_default();
         let node = own.with(resident_of_others()).with_unshared_pages(self.limit_bytes);
-        // The old block is held while it is copied, and the rest of the new one is written afterwards.
-        let written_bytes = old_bytes.max(new_bytes - old_bytes);
-        let large_bytes = LARGE_BLOCKS_BYTES.load(Relaxed);
-        let slack_bytes = node.heap_bytes.saturating_sub(large_bytes);
+        let slack_bytes = node.heap_bytes.saturating_sub(LARGE_BLOCKS_BYTES.load(Relaxed));
         let percent = self.percent(node.heap_bytes + node.file_bytes);
         SPARE.gives_back.store(percent > GIVE_BACK_PERCENT, Relaxed);
         let is_tight = percent > TIGHT_PERCENT && self.percent(slack_bytes) > SLACK_PERCENT;
         IS_TIGHT.store(is_tight, Relaxed);
-        let own_bytes = (own.heap_bytes + written_bytes).max(large_bytes + new_bytes - old_bytes);
+        let own_bytes = heap_with(own, old_bytes, new_bytes);
         self.percent((node.heap_bytes - own.heap_bytes + node.file_bytes).saturating_add(own_bytes))
     }
 
@@ -316,11 +328,12 @@ impl Watch {
             std::thread::sleep(WAIT_AT_CEILING);
         }
         let percent = self.percent_with(old_bytes, new_bytes);
+        let own = read_resident(&self.statm).unwrap_or_default();
         last_words::exit(
             format_args!(
                 "a block of {new_bytes} bytes would take the node to {percent}% of its --memory"
             ),
-            Culprit::of_allocation(new_bytes, percent),
+            Culprit::of_allocation(new_bytes, heap_with(own, old_bytes, new_bytes)),
             if self.role == Role::Quarantine { EXIT_CROWDED_OUT } else { EXIT_OVER_LIMIT },
         );
     }

@@ -215,6 +215,16 @@ fn classify(error: object_store::Error) -> Error {
         _ if says(&error, "RequestTimeTooSkewed") => Error::Unavailable(chain(&error)),
         // versitygw answers 404 to an access key that it does not know.
         _ if says(&error, "XAdminUserNotFound") => Error::Denied(chain(&error)),
+        _ if says(&error, "ExpiredToken") || says(&error, "InvalidToken") => {
+            Error::Denied(chain(&error))
+        }
+        // S3 redirects without saying where to, or else refuses the region that the request was signed for.
+        _ if error.to_string().contains("redirect without LOCATION")
+            || says(&error, "AuthorizationHeaderMalformed")
+            || says(&error, "IllegalLocationConstraintException") =>
+        {
+            Error::Misconfigured(format!("it is not in AWS_REGION: {}", chain(&error)))
+        }
         PermissionDenied { .. } | Unauthenticated { .. } => Error::Denied(chain(&error)),
         _ => Error::Unavailable(blame_clock(chain(&error))),
     }
@@ -391,6 +401,32 @@ mod tests {
         }
         let denied = reply("403 Forbidden", "<Error><Code>AccessDenied</Code></Error>");
         assert!(matches!(has_key(denied, None).await, Err(Error::Denied(_))));
+    }
+
+    #[tokio::test]
+    async fn a_wrong_region_or_an_expired_token_is_no_outage() {
+        let error = async |status, code: &str| {
+            let body = format!("<Error><Code>{code}</Code></Error>");
+            has_key(reply(status, &body), None).await.unwrap_err()
+        };
+        let (moved, bad) = ("301 Moved Permanently", "400 Bad Request");
+        for (status, code) in [(moved, "PermanentRedirect"), (bad, "AuthorizationHeaderMalformed")]
+        {
+            assert!(matches!(error(status, code).await, Error::Misconfigured(_)), "{code}");
+        }
+        assert!(matches!(error(bad, "ExpiredToken").await, Error::Denied(_)));
+        assert!(has_key(reply(moved, PAGE), None).await.unwrap_err().is_transient());
+    }
+
+    #[tokio::test]
+    async fn the_opening_of_a_directory_buckets_session_is_believed_if_it_is_the_stores() {
+        let is_believed = async |body: &str| {
+            let request = http::Request::get("/?session").body(Bytes::new().into()).unwrap();
+            let reply = http::Response::new(Bytes::from(body.to_owned()).into());
+            super::super::replies::Asked::of(&request).check(request.headers(), reply).await.is_ok()
+        };
+        assert!(is_believed("<CreateSessionResult><Credentials/></CreateSessionResult>").await);
+        assert!(!is_believed(PAGE).await);
     }
 
     #[tokio::test]

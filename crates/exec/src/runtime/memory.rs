@@ -44,28 +44,23 @@ const CACHE_PERCENT: usize = 16;
 /// What the program, a merge and some writes take on a small node. The cache fills whatever else is going
 /// on, so it has no more than a third of the rest.
 const UNCACHED_BYTES: usize = 224 << 20;
-const LEAST_CACHE_BYTES: usize = 8 << 20;
+pub(super) const LEAST_CACHE_BYTES: usize = 8 << 20;
 
 /// The process's size at which its heap is trimmed, operators are made to spill, and a query is
 /// stopped.
 const TRIM_AT_PERCENT: usize = 50;
-const SPILL_AT_PERCENT: usize = 68;
-const STOP_AT_PERCENT: usize = 80;
+pub(super) const SPILL_AT_PERCENT: usize = 68;
+pub(super) const STOP_AT_PERCENT: usize = 80;
 
 /// A query that has declared next to nothing is stopped only if it has computed for this long, and the node has
 /// grown by this much meanwhile. Otherwise it is not the cause, and stopping it would free nothing.
 const SUSPECT_CPU: Duration = Duration::from_millis(50);
 const SUSPECT_GROWTH_PERCENT: usize = 3;
-/// A query is too large only if the node has grown by this much since it began. With less, it was full already.
+/// A query is too large only if the worker's heap has grown by this much since it began. With less,
+/// something else has filled the node.
 const GUILTY_GROWTH_PERCENT: usize = 10;
 /// A block of this size does not fit beside the program and its query's other needs, however idle the node is.
 const HOPELESS_BLOCK_PERCENT: usize = 50;
-/// A worker is fragmented if it holds this much beside its cache, though no query has declared anything.
-const FRAGMENTED: Amount = Amount { percent: 15, least_bytes: 64 << 20 };
-/// An idle worker is replaced for that only if the node is this full, so that a query would soon have to spill.
-const FRAGMENTED_AT_PERCENT: usize = 64;
-/// The worker must have been idle for this long, and so have been trimmed.
-const FRAGMENTED_FOR: Duration = Duration::from_secs(2);
 /// Near the limit, so many queries that began without a grant may go on holding over a hundredth each. What each of a
 /// crowd takes without declaring it adds up faster than stopping one at a time could free it.
 const MOST_IN_CROWD: usize = 8;
@@ -100,6 +95,7 @@ const MIN_SPILL_BYTES: usize = 4 << 20;
 const LEAST_SPILLING_BYTES: usize = 32 << 20;
 
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(5);
+const COUNT_CORES_EVERY: Duration = Duration::from_secs(1);
 const STOP_PAUSE: Duration = Duration::from_millis(250);
 const MAX_WIND_DOWN: Duration = Duration::from_secs(2);
 
@@ -107,6 +103,8 @@ const MAX_WIND_DOWN: Duration = Duration::from_secs(2);
 pub trait Cache: fmt::Debug + Send + Sync {
     fn bytes(&self) -> usize;
     fn clear(&self);
+    /// Lets go of what is beyond `bytes`, and keeps no more from now on.
+    fn set_capacity(&self, bytes: usize);
 }
 
 /// The node's budget for queries.
@@ -128,10 +126,8 @@ pub struct Memory {
     /// Wakes whoever waits until the worker is used.
     used: Notify,
     near_limit: AtomicBool,
-    /// Whether it has lately been [crowded](Memory::is_crowded). The allocator can read this without a lock.
+    /// Whether it has lately been [crowded](Memory::crowds). The allocator can read this without a lock.
     was_crowded: AtomicBool,
-    /// Whether the process was [too large for a query that runs alone](Idle::crowds_a_lone_query) when it was last idle.
-    crowds_a_lone_query: AtomicBool,
     sample: Mutex<Sample>,
 }
 
@@ -145,33 +141,6 @@ struct Sample {
     /// When a query was last seen to run.
     last_used: Moment,
     last_crowded: Option<Moment>,
-}
-
-/// The size of a worker in which no query runs.
-#[derive(Debug)]
-pub(super) struct Idle {
-    pub(super) heap_bytes: usize,
-    pub(super) cached_bytes: usize,
-    pub(super) node_percent: usize,
-}
-
-impl Idle {
-    fn holds_much_beside(&self, cache_bytes: usize, memory: &Memory) -> bool {
-        self.heap_bytes > cache_bytes + memory.bytes(FRAGMENTED.percent).max(FRAGMENTED.least_bytes)
-    }
-
-    /// Whether it leaves too little for any work. The room which the cache has yet to fill is lent to it.
-    pub(super) fn fills_the_node(&self, memory: &Memory) -> bool {
-        self.holds_much_beside(self.cached_bytes.max(memory.cache_bytes()), memory)
-            && self.node_percent >= FRAGMENTED_AT_PERCENT
-    }
-
-    /// Whether a query that used all the grants would be stopped, even with the cache emptied.
-    pub(super) fn crowds_a_lone_query(&self, memory: &Memory) -> bool {
-        self.holds_much_beside(self.cached_bytes, memory)
-            && self.node_percent + GRANTS_PERCENT
-                > STOP_AT_PERCENT + memory.percent(self.cached_bytes)
-    }
 }
 
 impl Memory {
@@ -195,7 +164,6 @@ impl Memory {
             used: Notify::new(),
             near_limit: AtomicBool::new(false),
             was_crowded: AtomicBool::new(false),
-            crowds_a_lone_query: AtomicBool::new(false),
             claimed_by_node: AtomicUsize::new(0),
         }
     }
@@ -218,13 +186,14 @@ impl Memory {
         self.used.notified().await;
     }
 
-    /// Whether a query runs, or did so lately.
-    pub fn is_in_use(&self) -> bool {
-        !self.running().is_empty() || self.idle_for() < 2 * FRAGMENTED_FOR
+    /// For how long no query has run.
+    pub(super) fn idle_for(&self) -> Duration {
+        let is_idle = self.running().is_empty();
+        if is_idle { self.env.since(self.sample.lock().last_used) } else { Duration::ZERO }
     }
 
-    fn idle_for(&self) -> Duration {
-        self.env.since(self.sample.lock().last_used)
+    pub(super) fn runs_a_query_alone(&self) -> bool {
+        self.running().iter().any(|it| it.is_alone() && !it.unwanted.is_cancelled())
     }
 
     /// Whether every query that is wanted has begun so lately that little is lost if it starts again.
@@ -234,38 +203,32 @@ impl Memory {
             .all(|it| it.unwanted.is_cancelled() || self.env.since(it.began) < YOUNG)
     }
 
-    /// Whether this process holds so much beside its cache that a fresh one should take its place. That loses the
-    /// cache and the open tables, so it is put off for as long as the node does not need the room.
-    pub fn is_fragmented(&self) -> bool {
-        let running = self.running();
-        if !running.is_empty() || self.idle_for() <= FRAGMENTED_FOR {
-            return self.crowds_a_lone_query.load(Relaxed)
-                && running.iter().any(|it| it.is_alone());
-        }
-        let idle = Idle {
-            heap_bytes: apiary_table::Resident::of("self").heap_bytes,
-            cached_bytes: self.cache.get().map_or(0, |cache| cache.bytes()),
-            node_percent: self.files.used_percent(),
-        };
-        self.crowds_a_lone_query.store(idle.crowds_a_lone_query(self), Relaxed);
-        let fills_the_node = idle.fills_the_node(self);
-        if fills_the_node {
-            tracing::info!(?idle, "the query worker fills its node while it is idle");
-        }
-        fills_the_node
+    pub(super) fn cached_bytes(&self) -> usize {
+        self.cache.get().map_or(0, |cache| cache.bytes())
     }
 
+    pub(super) fn limit_cache(&self, bytes: usize) {
+        self.cache.get().inspect(|cache| cache.set_capacity(bytes));
+    }
+
+    /// How full the node was at the last sample, apart from the cache.
+    pub(super) fn uncached_percent(&self) -> usize {
+        let cached_percent = self.percent(self.cached_bytes());
+        self.sample.lock().percent.saturating_sub(cached_percent)
+    }
+
+    /// The most that the cache may hold.
     pub fn cache_bytes(&self) -> usize {
         let spare_bytes = self.node_bytes.saturating_sub(UNCACHED_BYTES) / 3;
         self.bytes(CACHE_PERCENT).min(spare_bytes.max(LEAST_CACHE_BYTES))
     }
 
-    fn bytes(&self, percent: usize) -> usize {
+    pub(super) fn bytes(&self, percent: usize) -> usize {
         self.node_bytes / 100 * percent
     }
 
     /// Grants are counted in hundredths of the node's memory. This many hold `bytes`.
-    fn percent(&self, bytes: usize) -> usize {
+    pub(super) fn percent(&self, bytes: usize) -> usize {
         bytes.div_ceil(self.bytes(1).max(1))
     }
 
@@ -326,6 +289,7 @@ impl Memory {
     ) -> Arc<Share> {
         let (granted, may_borrow) = (self.bytes(grant.places()), class == Class::Light);
         let (stopped, fitting) = (CancellationToken::new(), account.fitting());
+        let processes = self.files.processes();
         let share = Arc::new(Share {
             memory: Arc::clone(self),
             class,
@@ -337,7 +301,8 @@ impl Memory {
             stopped,
             failure: OnceLock::new(),
             began: self.env.now(),
-            first_percent: self.files.used_percent(),
+            first_percent: self.files.percent_used_by(processes),
+            first_heap_bytes: processes.map(|it| it.heap_bytes),
             is_crowded_out: AtomicBool::new(false),
             can_make_way: AtomicBool::new(false),
             holds_back_answer: AtomicBool::new(false),
@@ -356,10 +321,12 @@ impl Memory {
         if now - sample.at < SAMPLE_INTERVAL {
             return;
         }
-        let (percent, running) = (self.files.used_percent(), self.running());
+        let (processes, running) = (self.files.processes(), self.running());
+        let percent = self.files.percent_used_by(processes);
+        let [worker_bytes, node_bytes] = processes.map(|it| it.heap_bytes);
         (sample.at, sample.percent) = (now, percent);
         self.near_limit.store(percent >= SPILL_AT_PERCENT, Relaxed);
-        if running.iter().any(|it| it.is_alone()) && self.is_crowded() {
+        if running.iter().any(|it| it.is_alone() && self.crowds(it, node_bytes)) {
             sample.last_crowded = Some(now);
         }
         self.was_crowded
@@ -368,7 +335,7 @@ impl Memory {
             sample.last_used = now;
         }
         if percent >= SPILL_AT_PERCENT {
-            self.thin_crowd(&running, percent);
+            self.thin_crowd(&running, worker_bytes);
         }
         let may_be_the_cause = |share: &&Arc<Share>| {
             let has_grown = percent >= share.first_percent + SUSPECT_GROWTH_PERCENT;
@@ -393,7 +360,7 @@ impl Memory {
                         reserved_bytes = largest.reserved(),
                         "stopping a query to save memory"
                     );
-                    largest.stop(percent);
+                    largest.stop(worker_bytes);
                 }
             }
             sample.last_stop = Some((now, percent));
@@ -401,7 +368,7 @@ impl Memory {
     }
 
     /// Has the newest of a crowd start again, and wait for a grant.
-    pub(super) fn thin_crowd(&self, running: &[Arc<Share>], percent: usize) {
+    pub(super) fn thin_crowd(&self, running: &[Arc<Share>], worker_bytes: usize) {
         let crowd = running.iter().filter(|it| {
             it.class == Class::Light && !it.unwanted.is_cancelled() && it.reserved() > self.bytes(1)
         });
@@ -409,15 +376,19 @@ impl Memory {
             // The lock is held, so that no row can leave between the look and the stop.
             let awaits_first_rows = share.awaits_first_rows.lock();
             if *awaits_first_rows {
-                share.stop(percent);
+                share.stop(worker_bytes);
             }
         }
     }
 
-    /// Whether much is held by the work that goes on beside a query that runs alone.
-    fn is_crowded(&self) -> bool {
+    /// Whether much is held by the work that goes on beside a query that runs `alone`. Not all of the node's own work
+    /// is claimed, so it also counts by how far that process's heap has grown, to `node_bytes`.
+    pub(super) fn crowds(&self, alone: &Share, node_bytes: usize) -> bool {
+        let of_node = node_bytes.saturating_sub(alone.first_heap_bytes[1]);
         let undeclared = self.bytes(UNDECLARED_PERCENT) * self.wanted().saturating_sub(1);
-        let others = self.claimed_by_node.load(Relaxed) + self.borrowed.load(Relaxed) + undeclared;
+        let others = self.claimed_by_node.load(Relaxed).max(of_node)
+            + self.borrowed.load(Relaxed)
+            + undeclared;
         others >= self.bytes(CROWDED_PERCENT)
     }
 
@@ -426,7 +397,12 @@ impl Memory {
         let mut trimming: Option<Task<()>> = None;
         // The least size since the last trim began. It must grow for another to be of use.
         let mut trimmed = 0;
+        let mut cores_counted = self.env.now();
         loop {
+            if self.env.since(cores_counted) > COUNT_CORES_EVERY {
+                threads.count_cores();
+                cores_counted = self.env.now();
+            }
             self.env.sleep(SAMPLE_INTERVAL).await;
             self.sample();
             threads.inspect_threads();
@@ -483,6 +459,8 @@ pub struct Share {
     began: Moment,
     /// The size of the node then.
     first_percent: usize,
+    /// That of the worker's heap, and of the node's own.
+    first_heap_bytes: [usize; 2],
     /// Whether it was last denied memory because of the size of a process that others had filled.
     is_crowded_out: AtomicBool,
     /// Whether it has run for long and has sent no rows, so that it could be started again.
@@ -572,18 +550,18 @@ impl Share {
         self.class == Class::Alone
     }
 
-    /// Whether it is this query's own fault that the node would be `percent` full with a block of `bytes` more.
-    /// It takes no lock.
-    pub fn is_too_large_at(&self, percent: usize, bytes: usize) -> bool {
+    /// Whether it is this query's own fault that the node has no room for a block of `bytes`, with which the worker's
+    /// heap would have `worker_bytes`. It takes no lock.
+    pub fn is_too_large_at(&self, worker_bytes: usize, bytes: usize) -> bool {
         bytes >= self.memory.bytes(HOPELESS_BLOCK_PERCENT)
-            || percent >= self.first_percent + GUILTY_GROWTH_PERCENT
+            || worker_bytes >= self.first_heap_bytes[0] + self.memory.bytes(GUILTY_GROWTH_PERCENT)
                 && !self.memory.was_crowded.load(Relaxed)
     }
 
-    /// Ends the query, because the node is `percent` full.
-    fn stop(&self, percent: usize) {
+    /// Ends the query, because the node is full with a worker of `worker_bytes`.
+    fn stop(&self, worker_bytes: usize) {
         if !self.stopped.is_cancelled() {
-            self.is_crowded_out.store(!self.is_too_large_at(percent, 0), Relaxed);
+            self.is_crowded_out.store(!self.is_too_large_at(worker_bytes, 0), Relaxed);
             self.stopped.cancel();
         }
     }
