@@ -7,7 +7,7 @@ use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 
 use apiary_table::series_copy::SeriesCopy;
-use apiary_table::{Bound, ColumnStats, DataFile, Definition};
+use apiary_table::{ColumnStats, DataFile, Definition};
 
 use super::{ScanFile, Stretches};
 
@@ -39,23 +39,13 @@ pub(super) fn time_stats<'a>(table: &Definition, file: &'a DataFile) -> Option<&
     Some(file.column_stats(&table.schema, time))
 }
 
-/// All the times in a column that has these `stats`.
-pub(super) fn span_in(stats: &ColumnStats) -> Option<Range<i64>> {
-    match stats {
-        ColumnStats { min: Some(Bound::Int(first)), max: Some(Bound::Int(last)), .. } => {
-            Some(*first..last.checked_add(1)?)
-        }
-        _ => None,
-    }
-}
-
 impl Entry {
     pub(super) fn of(table: &Definition, file: &DataFile) -> Entry {
         let (stats, tags) = (time_stats(table, file), file.parsed_tags());
         let is_sorted = file.is_sorted_as(table);
         let slice_minutes = tags.slice_minutes.filter(|_| is_sorted);
         Entry {
-            times: stats.and_then(span_in).map(|span| (span.start, span.end)),
+            times: stats.and_then(ColumnStats::span).map(|span| (span.start, span.end)),
             has_all_times: stats.is_some_and(|it| it.null_count == Some(0)),
             is_sorted,
             slice_micros: slice_minutes.map(|it| it.saturating_mul(MINUTE_MICROS).max(1)),

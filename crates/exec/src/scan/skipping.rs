@@ -29,7 +29,7 @@ const FILES_AT_ONCE: usize = 16;
 
 /// All the times in `file`, by the ledger.
 pub fn span(table: &Definition, file: &DataFile) -> Option<Range<i64>> {
-    entry::span_in(entry::time_stats(table, file)?)
+    entry::time_stats(table, file)?.span()
 }
 
 /// How many rows of `file` have no value in `column`, if the ledger says.

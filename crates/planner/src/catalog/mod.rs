@@ -1,5 +1,6 @@
 //! The tables that one statement sees: each at one version, fixed before planning begins.
 
+mod candidates;
 pub mod history;
 mod listed;
 mod old_files;
@@ -21,10 +22,11 @@ use async_trait::async_trait;
 use chrono::{DateTime, Utc};
 use datafusion::catalog::{Session, TableProvider};
 use datafusion::common::internal_err;
-use datafusion::datasource::DefaultTableSource;
+use datafusion::common::tree_node::{Transformed, TransformedResult};
 use datafusion::datasource::physical_plan::parquet::transform_schema_to_view;
+use datafusion::datasource::{DefaultTableSource, provider_as_source};
 use datafusion::logical_expr::{
-    Expr, TableProviderFilterPushDown, TableScan, TableSource, TableType,
+    Expr, LogicalPlan, TableProviderFilterPushDown, TableScan, TableSource, TableType,
 };
 use datafusion::physical_expr::PhysicalExpr;
 use datafusion::physical_optimizer::pruning::{PruningPredicate, PruningPredicateBuilder};
@@ -33,6 +35,8 @@ use futures::StreamExt;
 use futures::future::join_all;
 use parking_lot::Mutex;
 
+pub use self::candidates::Candidates;
+use self::candidates::Inventory;
 pub use self::listed::Listed;
 pub use self::old_files::fetch_manifests_for;
 pub(crate) use self::old_files::scans_of;
@@ -265,13 +269,25 @@ fn placed(error: apiary_table::Error, Place(at): Place) -> Error {
     }
 }
 
-/// A session with this extension passes over the small files of large tables, which compaction soon replaces. Its
-/// answers are wrong, so it is only for warming the caches from an old snapshot.
-#[derive(Debug)]
-pub struct LargeFilesOnly;
-
-impl LargeFilesOnly {
-    const LEAST_ROWS: u64 = 250_000;
+/// `plan` with other `tables`. Each takes the place of those for whose snapshots `key_of` gives its key.
+pub fn with_other_tables<K: Ord>(
+    plan: &LogicalPlan,
+    tables: impl Iterator<Item = (K, PinnedTable)>,
+    key_of: fn(&Snapshot) -> K,
+) -> Result<LogicalPlan> {
+    let sources =
+        BTreeMap::from_iter(tables.map(|(key, it)| (key, provider_as_source(Arc::new(it)))));
+    let replace = |node| match node {
+        LogicalPlan::TableScan(scan)
+            if let Some(table) = PinnedTable::of(&scan)
+                && let Some(source) = sources.get(&key_of(&table.snapshot)) =>
+        {
+            let source = Arc::clone(source);
+            Ok(Transformed::yes(LogicalPlan::TableScan(TableScan { source, ..scan })))
+        }
+        other => Ok(Transformed::no(other)),
+    };
+    Ok(plan.clone().transform_up_with_subqueries(replace).data()?)
 }
 
 #[derive(Debug, Clone)]
@@ -280,10 +296,10 @@ pub struct PinnedTable {
     /// The table's, with strings as views: those are read from Parquet without being copied.
     schema: SchemaRef,
     create_statement: String,
+    inventory: Arc<Inventory>,
     /// The files that are read, if not all of the snapshot's.
-    subset: Option<Vec<Arc<DataFile>>>,
+    subset: Option<Arc<Inventory>>,
     portions: Option<Arc<Portions>>,
-    verdicts: Arc<pruning::Verdicts>,
     missed: Missed,
 }
 
@@ -294,9 +310,9 @@ impl PinnedTable {
             create_statement: create_statement(&snapshot),
             schema,
             snapshot,
+            inventory: Arc::default(),
             subset: None,
             portions: None,
-            verdicts: Arc::default(),
             missed: Arc::default(),
         }
     }
@@ -328,43 +344,9 @@ impl PinnedTable {
         let file = |file: &ScanFile| {
             self.snapshot.file(&file.key).expect("it is of this snapshot").clone()
         };
-        let subset = Some(files.iter().map(file).collect());
-        PinnedTable { subset, portions: Some(Arc::new(portions)), ..self.clone() }
-    }
-
-    /// The files that may hold a row for which `filter` is true, by the ledger's statistics.
-    pub fn files_for(&self, filter: Option<&Arc<dyn PhysicalExpr>>) -> Vec<&DataFile> {
-        let pruner = filter.and_then(|filter| self.pruner(filter));
-        let mut files = match &self.subset {
-            Some(subset) => {
-                pruning::keep(self, pruner.as_ref(), subset.iter().map(|file| &**file).collect())
-            }
-            None => {
-                let files =
-                    self.snapshot.files_among(|all| pruning::keep(self, pruner.as_ref(), all));
-                self.verdicts.keep(self, pruner.as_ref(), files.map(|file| &**file).collect())
-            }
-        };
-        let (table, times) = (self.snapshot.definition(), self.times_allowed_by(filter));
-        files.retain(|file| {
-            let span = times.as_ref().and_then(|_| scan::skipping::span(table, file));
-            times.as_ref().zip(span).is_none_or(|(times, span)| !times.within(&span).is_empty())
-        });
-        files
-    }
-
-    /// Those of them that `session` reads.
-    pub(crate) fn files_in(
-        &self,
-        session: &dyn Session,
-        filter: Option<&Arc<dyn PhysicalExpr>>,
-    ) -> Vec<&DataFile> {
-        let (mut files, least_rows) = (self.files_for(filter), LargeFilesOnly::LEAST_ROWS);
-        if session.config().get_extension::<LargeFilesOnly>().is_some() && self.rows() >= least_rows
-        {
-            files.retain(|file| file.rows >= least_rows);
-        }
-        files
+        let subset = Inventory::of(self.snapshot.section_of(files.iter().map(file).collect()));
+        let (subset, portions) = (Some(Arc::new(subset)), Some(Arc::new(portions)));
+        PinnedTable { subset, portions, ..self.clone() }
     }
 
     fn pruner(&self, filter: &Arc<dyn PhysicalExpr>) -> Option<PruningPredicate> {
@@ -401,12 +383,12 @@ impl PinnedTable {
     }
 
     /// Those of `columns` that are floats, and have no NaN in any of `files`.
-    fn without_nan(&self, columns: &[usize], files: &[&DataFile]) -> Vec<usize> {
+    fn without_nan(&self, columns: &[usize], files: &Candidates) -> Vec<usize> {
         let stored = &self.snapshot.definition().schema;
         let has_no_nan = |&column: &usize| {
             stored.field(column).data_type().is_floating()
-                && files.iter().all(|file| {
-                    let ColumnStats { min, max, null_count } = file.column_stats(stored, column);
+                && files.column_stats(column).zip(files.outlines()).all(|(stats, file)| {
+                    let ColumnStats { min, max, null_count } = stats;
                     min.is_some() && max.is_some() || *null_count == Some(file.rows)
                 })
         };
@@ -446,12 +428,13 @@ impl TableProvider for PinnedTable {
             return internal_err!("the view {} was not written out", self.snapshot.name());
         }
         let filter = scan::predicate(session, self.schema(), filters)?;
-        let files = self.files_in(session, filter.as_ref());
+        let candidates = self.files_for(filter.as_ref());
+        let files = candidates.in_order();
         let (table, portions) =
             (self.snapshot.definition(), self.portions_for(filter.as_ref(), &files));
         let all_columns = || (0..self.schema.fields().len()).collect();
         let projection: Vec<_> = projection.cloned().unwrap_or_else(all_columns);
-        let no_nan = self.without_nan(&projection, &files);
+        let no_nan = self.without_nan(&projection, &candidates);
         let mut files = Vec::from_iter(files.into_iter().map(|it| ScanFile::of_table(table, it)));
         let skipped = scan::skipping::rows_skipped(
             table,
