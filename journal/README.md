@@ -1,7 +1,7 @@
 # Journal
 
 One entry for each key decision: the problem, the options with their numbers, what was chosen, and what we got wrong.
-Many figures were taken on a busy machine, and say so. See [where the main job stands](where-the-main-job-stands.md), [the final timings](the-final-timings.md) and [the baseline](baseline.md).
+Many figures were taken on a busy machine, and say so. See [where the time goes on 49dae4aa](where-the-time-goes-on-49dae4aa.md), [where the main job stood before](where-the-main-job-stands.md), [the final timings](the-final-timings.md) and [the baseline](baseline.md).
 
 **Bugs**
 - [Every known bug, fixed or not](bugs/README.md), and [what the fixes cost](what-the-fixes-cost.md)
@@ -114,7 +114,7 @@ Many figures were taken on a busy machine, and say so. See [where the main job s
 - [Reading CSV as people save it](csv-as-people-save-it.md)
 
 **Testing and measuring**
-- [The test rig and its fault proxy](test-rig.md), and [a profile for editing](a-profile-for-editing.md)
+- [The test rig and its fault proxy](test-rig.md), [a profile for editing](a-profile-for-editing.md), and [a quicker build](the-quick-loop.md)
 - [Checking every answer on a billion rows, and a fair peer](checking-every-answer.md), and [an oracle without a copy](an-oracle-without-a-copy.md)
 - [A benchmark that we did not write for ourselves](the-mixed-run.md), with the latest figures
 - [A slice of the farm on one machine](the-farm-run.md), [the whole farm on separate machines](the-whole-farm.md), and [a smaller one](a-smaller-farm-on-separate-machines.md)

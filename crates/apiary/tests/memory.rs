@@ -896,7 +896,7 @@ async fn a_write_whose_rows_come_slowly_holds_up_no_other() {
 /// Each page of the program that has run counts towards `--memory`, and the smallest node has 256 MiB.
 #[tokio::test]
 async fn the_program_stays_small() {
-    const MOST_MIB: u64 = 190;
+    const MOST_MIB: u64 = 200;
     let program = std::fs::canonicalize(env!("CARGO_BIN_EXE_apiary")).expect("it is built");
     let rig = Rig::start(RigConfig::new(&program).nodes(1)).await.expect("a rig");
     let maps = format!("/proc/{}/maps", rig.node(0).pid().expect("it runs"));

@@ -4,7 +4,6 @@ use std::sync::Arc;
 
 use apiary_exec::scan::{self, Portions, ScanExec, ScanFile};
 use arrow::datatypes::{Schema, SchemaRef};
-use async_trait::async_trait;
 use datafusion::catalog::{Session, TableProvider};
 use datafusion::common::{Result, TableReference};
 use datafusion::datasource::{DefaultTableSource, provider_as_source};
@@ -12,6 +11,7 @@ use datafusion::logical_expr::{
     Expr, LogicalPlanBuilder, TableProviderFilterPushDown, TableScan, TableType,
 };
 use datafusion::physical_plan::ExecutionPlan;
+use futures::future::BoxFuture;
 
 #[derive(Debug)]
 struct FileSet {
@@ -65,7 +65,6 @@ pub(crate) fn is_read_by(scan: &TableScan) -> bool {
     source.is_some_and(|it| it.table_provider.is::<FileSet>())
 }
 
-#[async_trait]
 impl TableProvider for FileSet {
     fn schema(&self) -> SchemaRef {
         Arc::clone(&self.schema)
@@ -79,12 +78,31 @@ impl TableProvider for FileSet {
         Ok(vec![TableProviderFilterPushDown::Inexact; all.len()])
     }
 
-    async fn scan(
+    // Written out, since under `async_trait` the compiler takes seconds to prove that a plan is `Sync`.
+    fn scan<'a, 'b, 'c, 'd, 'future>(
+        &'a self,
+        session: &'b dyn Session,
+        projection: Option<&'c Vec<usize>>,
+        filters: &'d [Expr],
+        _limit: Option<usize>,
+    ) -> BoxFuture<'future, Result<Arc<dyn ExecutionPlan>>>
+    where
+        'a: 'future,
+        'b: 'future,
+        'c: 'future,
+        'd: 'future,
+        Self: 'future,
+    {
+        Box::pin(std::future::ready(self.operator(session, projection, filters)))
+    }
+}
+
+impl FileSet {
+    fn operator(
         &self,
         session: &dyn Session,
         projection: Option<&Vec<usize>>,
         filters: &[Expr],
-        _limit: Option<usize>,
     ) -> Result<Arc<dyn ExecutionPlan>> {
         let (table, files) = ((&*self.name, self.schema()), self.files.clone());
         let partitions = scan::partitions_for(&files, session);

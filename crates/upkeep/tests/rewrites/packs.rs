@@ -131,7 +131,13 @@ async fn packs_in_the_index(node: &Node) -> Vec<String> {
         });
         [pack.key(0)].into_iter().chain(below).collect()
     }
-    let object = node.member.bucket().get("packs/readings/index.1").await.expect("a store").expect("an index");
+    let object = node
+        .member
+        .bucket()
+        .get("packs/readings/index.1")
+        .await
+        .expect("a store")
+        .expect("an index");
     Index::decode(&object.bytes).expect("it is whole").0.iter().flat_map(keys).collect()
 }
 
