@@ -4,7 +4,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 const LAYERS: [(&str, &str); 3] = [
-    ("exec", "wording error runtime wire buffers scan"),
+    ("exec", "tree wording error runtime wire buffers scan"),
     ("planner", "sql catalog summary resources optimizer"),
     (
         "query",
