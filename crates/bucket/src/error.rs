@@ -46,4 +46,10 @@ impl Error {
     pub fn is_transient(&self) -> bool {
         matches!(self, Error::Unavailable(_))
     }
+
+    /// Whether the store has said that it gets too many requests. Sending fewer cures no other failure.
+    pub(crate) fn asks_to_slow_down(&self) -> bool {
+        let Error::Unavailable(message) = self else { return false };
+        message.contains("SlowDown") || message.contains("429 Too Many Requests")
+    }
 }

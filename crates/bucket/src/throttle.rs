@@ -1,4 +1,4 @@
-//! Sending no faster than a store that says 503 will take.
+//! Sending no faster than a store that says "slow down" will take.
 //!
 //! Such a store turns requests away at random. If each only backed off by itself, the node would go on sending at full
 //! rate, and every round of reads would wait seconds for its unluckiest. So once many are turned away, the requests
@@ -6,7 +6,8 @@
 //! Writes and heartbeats do not wait. The store also counts as [slow](crate::backpressure), so polls are fewer and
 //! no copies are sent early. `journal/a-store-that-says-slow-down.md` has the figures.
 //!
-//! Only first attempts count, so a few keys that always fail slow nothing else.
+//! Only first attempts count, so a few keys that always fail slow nothing else. Nor does any other failure count:
+//! a store that fails at random would do so at any rate, and hold the node at the least.
 
 use std::time::Duration;
 

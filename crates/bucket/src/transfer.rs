@@ -331,7 +331,7 @@ impl Bucket {
                 let is_first = std::mem::take(&mut is_first);
                 attempt(shared.clone()).inspect(move |outcome| {
                     if is_first {
-                        throttle.note(outcome.as_ref().is_err_and(Error::is_transient));
+                        throttle.note(outcome.as_ref().is_err_and(Error::asks_to_slow_down));
                     }
                 })
             };

@@ -486,7 +486,7 @@ async fn work_on_a_store_that_takes(profile: Profile, per_s: f64) -> Work {
             bucket.get("board").await.unwrap();
         }
         let (allowance, clock) = (Arc::clone(&allowance), env.clone());
-        link.refuse(move |_, _| {
+        link.throttle(move |_, _| {
             let (left, at) = &mut *allowance.lock();
             *left = per_s.min(*left + per_s * clock.since(replace(at, clock.now())).as_secs_f64());
             let is_refused = *left < 1.0;
@@ -539,11 +539,28 @@ async fn a_store_that_fails_one_request_in_twenty_is_not_taken_to_throttle() {
     assert!(*work.waits.last().unwrap() < Duration::from_millis(900));
 }
 
+/// As behind a gateway that has lost one of its three servers.
+#[tokio::test(start_paused = true)]
+async fn failures_that_do_not_ask_for_fewer_requests_hold_no_read_back() {
+    let store = SimStore::new(0, Profile::near());
+    let ((bucket, link), env) = (store.connect(), store.env());
+    let (bucket, mut sent) = (bucket.urgent(), 0);
+    link.refuse(move |_, _| {
+        sent += 1;
+        sent % 3 == 0
+    });
+    let began = env.now();
+    for _ in 0..30 {
+        look_up(&bucket).await;
+    }
+    assert!(env.since(began) < Duration::from_secs(20), "{:?}", env.since(began));
+}
+
 #[tokio::test(start_paused = true)]
 async fn keys_that_always_fail_slow_no_other_read() {
     let store = SimStore::new(0, Profile::near());
     let (bucket, link) = store.connect();
-    link.refuse(|_, key| key == "broken");
+    link.throttle(|_, key| key == "broken");
     let failures = join_all((0..8).map(|_| bucket.get("broken")));
     let look_up = async {
         store.env().sleep(Duration::from_millis(300)).await;

@@ -419,6 +419,20 @@ mod tests {
     }
 
     #[tokio::test]
+    async fn only_a_store_that_says_so_is_taken_to_get_too_many_requests() {
+        for (status, code, expected) in [
+            ("503 Service Unavailable", "SlowDown", true),
+            ("429 Too Many Requests", "TooManyRequests", true),
+            ("503 Service Unavailable", "ServiceUnavailable", false),
+            ("500 Internal Server Error", "InternalError", false),
+        ] {
+            let body = format!("<?xml version=\"1.0\"?><Error><Code>{code}</Code></Error>");
+            let error = has_key(reply(status, &body), None).await.unwrap_err();
+            assert_eq!(error.asks_to_slow_down(), expected, "{error}");
+        }
+    }
+
+    #[tokio::test]
     async fn the_opening_of_a_directory_buckets_session_is_believed_if_it_is_the_stores() {
         let is_believed = async |body: &str| {
             let request = http::Request::get("/?session").body(Bytes::new().into()).unwrap();

@@ -408,6 +408,7 @@ struct LinkState {
     pause_trigger: Option<Trigger>,
     held_back: Option<Trigger>,
     refused: Option<Trigger>,
+    throttled: Option<Trigger>,
     diverted_to: Option<SimStore>,
     reply_to_lose: Option<String>,
     read_harm: Option<ReadHarm>,
@@ -481,6 +482,11 @@ impl Link {
         self.0.lock().refused = Some(Box::new(matches));
     }
 
+    /// Answers "slow down" to the requests for which `matches` is true until [`Link::heal`].
+    pub fn throttle(&self, matches: impl FnMut(Verb, &str) -> bool + Send + 'static) {
+        self.0.lock().throttled = Some(Box::new(matches));
+    }
+
     /// Sends every request to `another` store from now on, as a wrong endpoint would. An empty one
     /// says "no such key" to everything, like a store whose disk is not mounted.
     pub fn divert(&self, another: SimStore) {
@@ -512,7 +518,7 @@ impl Link {
     pub fn heal(&self) {
         let mut state = self.0.lock();
         (state.cut, state.stall_trigger, state.held_back) = (false, None, None);
-        state.refused = None;
+        (state.refused, state.throttled) = (None, None);
         (state.read_harm, state.listing_harm) = (None, None);
         state.stalled.change(|stalled| *stalled = false);
         std::mem::take(&mut state.healed).cancel();
@@ -529,6 +535,8 @@ impl Link {
         let is_held = state.held_back.as_mut().is_some_and(|matches| matches(verb, key));
         if state.cut || state.refused.as_mut().is_some_and(|matches| matches(verb, key)) {
             Passage::Cut
+        } else if state.throttled.as_mut().is_some_and(|matches| matches(verb, key)) {
+            Passage::Throttled
         } else if is_held || state.stalled.read(|&stalled| stalled) {
             Passage::HeldUntil(state.healed.clone())
         } else {
@@ -540,6 +548,7 @@ impl Link {
 enum Passage {
     Clear,
     Cut,
+    Throttled,
     HeldUntil(CancellationToken),
 }
 
@@ -571,12 +580,13 @@ impl Client {
             match passage {
                 Passage::Clear => {}
                 Passage::Cut => return Err(Error::Unavailable("the link is cut".into())),
+                Passage::Throttled => return Err(Error::Unavailable("503 SlowDown".into())),
                 Passage::HeldUntil(healed) => healed.cancelled().await,
             }
             store.state.lock().usage.count(verb, 1);
             if store.happens(|profile| profile.throttled) {
                 store.env.sleep(one_way).await;
-                return Err(Error::Unavailable("503 Slow Down".into()));
+                return Err(Error::Unavailable("503 SlowDown".into()));
             }
             if is_write && store.happens(|profile| profile.held_back) {
                 store.env.sleep(Duration::from_secs(60)).await;
