@@ -19,6 +19,7 @@ mod schemas;
 pub mod session;
 pub mod subqueries;
 pub mod text;
+mod text_intervals;
 pub mod time_series;
 pub mod time_zone;
 pub mod views;

@@ -54,7 +54,7 @@ use datafusion::optimizer::analyzer::type_coercion::coerce_union_schema;
 use super::conversions::nearest_double;
 use super::{
     as_cast, bare_numeric, bits, by_digits, column_types, inner_nulls, multisets, operators,
-    quotients, rare_forms, text_intervals, untyped,
+    quotients, rare_forms, untyped,
 };
 use crate::functions::time::{instant, is_utc, wall_clock};
 use crate::functions::{self, span};
@@ -186,7 +186,7 @@ fn within(mut expr: Expr, schema: &DFSchema) -> Result<Transformed<Expr>> {
     if let Some(test) = inner_nulls::of_row(&expr, schema) {
         return Ok(Transformed::yes(test));
     }
-    text_intervals::refuse(&expr, schema)?;
+    crate::text_intervals::refuse(&expr, schema)?;
     let is_limited = rare_forms::limit_centroids(&mut expr)?;
     let has_new_keys = match &mut expr {
         Expr::WindowFunction(call) => inner_nulls::split_keys(&mut call.params.order_by, schema),

@@ -62,7 +62,6 @@ mod syntax;
 mod table_calls;
 #[cfg(test)]
 mod tests;
-mod text_intervals;
 mod tokens;
 mod total_spans;
 mod totals;

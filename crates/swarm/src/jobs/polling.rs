@@ -36,9 +36,10 @@ const POLL_PER_NODE: Duration = Duration::from_micros(500);
 /// Each change costs each of them a GET more. Polls make way for those, to keep the sum under this.
 /// The sleepers' polls come on top.
 const MOST_GETS_PER_SECOND: f64 = 2_500.0;
-/// The time over which changes are counted. Until about this long into a run of jobs they are
-/// underestimated, and the polls have yet to make way for them.
+/// The time over which changes are counted.
 const BUSTLE_FADES_IN: Duration = Duration::from_secs(1);
+/// That count is too low at the start of a run of jobs, so they are also counted over this time.
+const SURGE_FADES_IN: Duration = Duration::from_millis(250);
 
 /// When a node that is at its slowest polls next. Its `place`, between 0 and 1, spreads the swarm's polls
 /// as thinly as those of one that is awake.
@@ -77,11 +78,15 @@ pub(super) struct Changes {
     latest: Vec<(ParticipantSet, Moment)>,
     /// Changes a second, as of the last.
     bustle: f64,
+    /// The same over a shorter time.
+    surge: f64,
 }
 
 impl Changes {
     pub(super) fn note(&mut self, count: u64, concerned: ParticipantSet, now: Moment) {
         self.bustle = self.bustle(now) + count as f64 / BUSTLE_FADES_IN.as_secs_f64();
+        self.surge = self.faded(self.surge, SURGE_FADES_IN, now)
+            + count as f64 / SURGE_FADES_IN.as_secs_f64();
         self.latest.retain(|&(participant_set, at)| {
             participant_set > concerned && now - at < ASLEEP_AFTER
         });
@@ -90,8 +95,18 @@ impl Changes {
 
     /// How many times a second the board has been changing of late.
     pub(super) fn bustle(&self, now: Moment) -> f64 {
+        self.faded(self.bustle, BUSTLE_FADES_IN, now)
+    }
+
+    /// The same, or more if a run of changes has just begun. One change by itself is no run.
+    fn expected_rate(&self, now: Moment) -> f64 {
+        let surge = self.surge - SURGE_FADES_IN.as_secs_f64().recip();
+        self.bustle(now).max(self.faded(surge, SURGE_FADES_IN, now))
+    }
+
+    fn faded(&self, rate: f64, fades_in: Duration, now: Moment) -> f64 {
         let lull = self.latest.last().map_or(Duration::ZERO, |&(_, at)| now - at);
-        self.bustle * (-lull.div_duration_f64(BUSTLE_FADES_IN)).exp()
+        rate * (-lull.div_duration_f64(fades_in)).exp()
     }
 
     /// How long the nodes at the edge of `participant_set` now wait between polls. Those within wait no longer.
@@ -107,7 +122,7 @@ impl Changes {
             return SLOWEST;
         };
         let awake = widest.size(roster) as u32;
-        let polls_to_spare = MOST_GETS_PER_SECOND / f64::from(awake) - self.bustle(now);
+        let polls_to_spare = MOST_GETS_PER_SECOND / f64::from(awake) - self.expected_rate(now);
         let affordable = Duration::try_from_secs_f64(polls_to_spare.recip()).unwrap_or(SLOWEST);
         let fastest = FASTEST.max(POLL_PER_NODE * awake).max(affordable);
         let lull_per_poll = if awake > MANY { LULL_PER_POLL_OF_MANY } else { LULL_PER_POLL };

@@ -1,10 +1,5 @@
 //! A column of text is never taken for intervals unless a cast says so, since any number in it would pass for seconds.
-//!
-//! ```sql
-//! SELECT coalesce(x, INTERVAL '1 day') FROM (VALUES ('9.5')) AS t(x)
-//! ----
-//! error
-//! ```
+//! DataFusion refuses these itself, but our own coercion would not.
 
 use apiary_exec::error::Error;
 use arrow::datatypes::DataType::{Duration, Interval};
@@ -12,7 +7,7 @@ use datafusion::common::{DFSchema, Result};
 use datafusion::logical_expr::{Expr, ExprSchemable};
 
 /// Fails if `expr` needs one type for both. The planner has already refused that of an operator.
-pub(super) fn refuse(expr: &Expr, schema: &DFSchema) -> Result<()> {
+pub(crate) fn refuse(expr: &Expr, schema: &DFSchema) -> Result<()> {
     let check = |values: Vec<&Expr>| {
         let is_interval = |it: &&Expr| matches!(it.get_type(schema), Ok(Interval(_) | Duration(_)));
         let is_text =

@@ -1,0 +1,17 @@
+# The board's reads at the start of a run of jobs
+
+With the races and the node's throttle merged, `a_sudden_run_of_jobs_does_not_set_the_sleepers_searching_the_board` had 5,642 GETs of the board in one second. S3 allows a prefix 5,500.
+Neither change reads the board more. The peak was always in the third second, when the first jobs had ended and changes came at 16 a second, and nodes still judged that rate by the last whole second.
+
+Simulated, with 1,000 nodes and four clients who send tiny jobs for 10 s:
+
+| | seeds | most GETs in a second | jobs |
+| --- | --- | --- | --- |
+| as it was | 8 | 4,132 to 5,642 | 58 to 85 |
+| a budget of 2,000 a second, for 2,500 | 8 | 3,706 to 4,239 | 52 to 63 |
+| each change counted one and a half times | 8 | 3,286 to 5,326 | 47 to 53 |
+| the sleepers' polls taken from the budget | 16 | 3,566 to 5,567 | 56 to 73 |
+| **changes also counted over 250 ms, less one** | 24 | 3,159 to 4,543 | 43 to 59 |
+
+The third and fourth leave the peak. The lower budget removes it, but would delay every scan of 700 boards by some 40 ms (arithmetic). The short count changes nothing after a lone change, which is what the farm's scans make.
+It costs a large swarm three tenths of its rate when jobs come at several a second.
