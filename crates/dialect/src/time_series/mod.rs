@@ -33,6 +33,7 @@ pub use self::as_of::{AsOfJoin, AsOfJoinExec, PushFiltersBelowAsOfJoins};
 use self::gap_fill::GapFill;
 pub use self::gap_fill::{FillGaps, GapFillExec};
 pub use self::selectors::PlanSelectors;
+pub(crate) use self::selectors::tests_of_selector;
 pub use self::spellings::respell;
 pub use self::two_step::LinkPoints;
 

@@ -61,7 +61,14 @@ const SELECTORS: [(&[&str], bool, Kind); 10] = [
     (&["selector_max"], false, Kind::PointByValue),
 ];
 
-static FIRST_VALUE: LazyLock<Arc<AggregateUDF>> = LazyLock::new(|| amend(first_value_udaf()));
+/// A copy for each number of tests that a selector adds to a filter. To the optimiser they are one function.
+static FIRST_VALUE: LazyLock<[Arc<AggregateUDF>; 3]> =
+    LazyLock::new(|| [(); 3].map(|()| Arc::new(AggregateUDF::clone(&amend(first_value_udaf())))));
+
+/// How many conditions at the end of the filter of `call`, which has just been planned, are a selector's and not the user's.
+pub(crate) fn tests_of_selector(call: &AggregateFunction) -> usize {
+    FIRST_VALUE.iter().position(|it| Arc::ptr_eq(it, &call.func)).unwrap_or(0)
+}
 
 pub(super) fn all() -> impl Iterator<Item = Arc<AggregateUDF>> {
     SELECTORS.into_iter().map(|(names, wants_least, kind)| {
@@ -150,10 +157,11 @@ impl Selector {
     /// `DISTINCT` can change no answer here. An `ORDER BY` settles ties.
     fn plan(&self, call: &RawAggregateExpr) -> Result<Expr> {
         let first = |value: &Expr, order: &[SortExpr], known: &[&Expr]| {
+            let function = Arc::clone(&FIRST_VALUE[known.len()]);
             let known = known.iter().map(|it| Expr::clone(it).is_not_null());
             let filter = conjunction(call.filter.as_deref().cloned().into_iter().chain(known));
-            let (function, filter) = (Arc::clone(&FIRST_VALUE), filter.map(Box::new));
-            let (arguments, order) = (vec![value.clone()], order.to_vec());
+            let (arguments, filter) = (vec![value.clone()], filter.map(Box::new));
+            let order = order.to_vec();
             let call = AggregateFunction::new_udf(function, arguments, false, filter, order, None);
             Expr::AggregateFunction(call)
         };

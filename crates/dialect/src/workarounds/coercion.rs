@@ -185,6 +185,7 @@ fn within(mut expr: Expr, schema: &DFSchema) -> Result<Transformed<Expr>> {
     if let Some(test) = inner_nulls::of_row(&expr, schema) {
         return Ok(Transformed::yes(test));
     }
+    inner_nulls::spare_selector(&mut expr);
     text_intervals::refuse(&expr, schema)?;
     let is_limited = rare_forms::limit_centroids(&mut expr)?;
     let has_new_keys = match &mut expr {

@@ -29,6 +29,7 @@ use datafusion::common::DFSchema;
 use datafusion::logical_expr::{Expr, ExprSchemable, SortExpr};
 
 use crate::functions::own::Own;
+use crate::time_series::tests_of_selector;
 
 /// Says whether there was such a key.
 pub(super) fn split_keys(keys: &mut Vec<SortExpr>, schema: &DFSchema) -> bool {
@@ -57,6 +58,28 @@ pub(super) fn of_row(test: &Expr, schema: &DFSchema) -> Option<Expr> {
     let is_a_row = values.iter().enumerate().all(|(at, it)| *it.name() == format!("c{at}"));
     let is_written_out = matches!(&**row, Expr::ScalarFunction(call) if call.name() == "struct");
     (is_a_row && !is_written_out).then(|| function.call(vec![Expr::clone(row)]))
+}
+
+/// Undoes that for the tests which `arg_max` and its like have added to `call`. They pass over only a row that is not there.
+pub(super) fn spare_selector(call: &mut Expr) {
+    let Expr::AggregateFunction(call) = call else { return };
+    let count = tests_of_selector(call);
+    let mut rest = call.params.filter.as_deref_mut();
+    for _ in 0..count {
+        let test = match rest.take() {
+            Some(Expr::BinaryExpr(both)) => {
+                rest = Some(&mut both.left);
+                &mut *both.right
+            }
+            Some(test) => test,
+            None => return,
+        };
+        if let Expr::ScalarFunction(of_row) = test
+            && of_row.name() == "row_is_not_null"
+        {
+            *test = of_row.args.remove(0).is_not_null();
+        }
+    }
 }
 
 const ALL_ARE_NULL: Own = Own::new(

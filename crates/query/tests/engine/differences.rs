@@ -312,3 +312,11 @@ async fn a_row_in_a_column_is_null_if_all_its_values_are() {
         SELECT r IS NULL, r IS NOT NULL, s IS NULL FROM range(3) v(k) LEFT JOIN t USING (k) ORDER BY k";
     assert_eq!(answer(padded).await, "false true false false false false true false true");
 }
+
+#[tokio::test]
+async fn a_selector_takes_a_row_that_has_a_null_in_it() {
+    let sql = "WITH t AS (SELECT k, (k, nullif(k, 1)) AS r FROM range(2) u(k))
+        SELECT arg_max(r, k)['c0'], arg_max(k, r), last(k, r), arg_max(k, r) FILTER (WHERE r IS NOT NULL),
+            last(r, k) FILTER (WHERE r IS NOT NULL) = min(r) FROM t";
+    assert_eq!(answer(sql).await, "1 1 1 0 true");
+}
