@@ -14,7 +14,8 @@ fn is_in_its_form(text: &str) -> bool {
 
 /// The places among `tokens` of the times that are written so. The brackets of a call, a list or a row do not count.
 pub(super) fn times(tokens: &[&Token]) -> Vec<usize> {
-    use Keyword::{AND, BETWEEN, ELSE, FROM, SELECT, THEN, VALUES, WHEN};
+    use Keyword::{AND, BETWEEN, CASE, DISTINCT, ELSE, FROM, HAVING, NOT, ON, OR};
+    use Keyword::{SELECT, THEN, VALUES, WHEN, WHERE};
     // For each open bracket, whether a comma now parts the rows of `VALUES`.
     let (mut are_rows, mut places) = (vec![false], Vec::new());
     for (at, token) in tokens.iter().enumerate() {
@@ -24,7 +25,9 @@ pub(super) fn times(tokens: &[&Token]) -> Vec<usize> {
             && at > 0
             && match before {
                 Token::Word(_) => {
-                    matches!(keyword(before), SELECT | BETWEEN | AND | WHEN | THEN | ELSE | FROM)
+                    let word = keyword(before);
+                    matches!(word, SELECT | DISTINCT | FROM | WHERE | HAVING | ON)
+                        || matches!(word, BETWEEN | AND | OR | NOT | CASE | WHEN | THEN | ELSE)
                 }
                 Token::Comma => !*is_among_rows,
                 _ => true,

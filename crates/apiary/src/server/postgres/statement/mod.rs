@@ -387,6 +387,8 @@ mod tests {
         for sql in [
             "insert into t values (T), (T), ((?)) on conflict (a) do update set a = (?), b = (?)",
             "select (?), f(T), f((?), T), T from t where a in (T) and b between (?) and (?)::timestamp",
+            "select distinct (?), case (?) when a then 1 end from t join u on (?) = a",
+            "select 1 from t where (?) between a and b or (?) = a or not (?) = a having (?) < max(a)",
             "select 1::float, ('2026-07-01T14:00:00+02'), a > (?) from (values (1, (?)), (T)) u",
         ] {
             let time = "'2026-07-01 14:00:00.5+05:45'";
