@@ -26,7 +26,7 @@ impl History {
         } else if !self.repeats.replace_half_line {
             let is_at_same_place =
                 earlier.found_at.as_ref().zip(file.place()).map(|it| *it.0 == it.1);
-            if earlier.rows == 1 && (is_at_same_place == Some(false) || self.repeats.keep_equal) {
+            if earlier.rows == 1 && is_at_same_place.map_or(self.repeats.keep_equal, |it| !it) {
                 return Ok(None);
             }
             ensure!(
