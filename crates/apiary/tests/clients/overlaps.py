@@ -182,7 +182,8 @@ class Overlaps(WithFiles):
                     self.create()
                     self.load(header + top + last)
                     load = ["load", self.write(header + top + last + "0\n", name)]
-                    for others in ([], ["--only-new"], ["--keep-equal"]):
+                    # Under another name, --keep-equal says that it is another sensor's file.
+                    for others in [[], ["--only-new"]] + [["--keep-equal"]] * (name != "t.1.csv"):
                         self.fail_with("--replace-half-line", *load, *others)
                     self.assertEqual(column("SELECT s FROM t WHERE v = 0"), [1])
                     self.succeed(*load, option)
