@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use apiary_exec::scan::skipping;
 use arrow::array::{ArrayRef, Int64Array, RecordBatch, TimestampMicrosecondArray};
+use datafusion::execution::runtime_env::RuntimeEnvBuilder;
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -216,6 +217,28 @@ async fn rows_that_tie_are_in_one_order_on_both_sides_of_a_halo() {
     }
     let outputs = rig.run_on(&plan, [(0, outputs)].into()).await.unwrap();
     assert_eq!(rig.answer(&plan, &outputs).await.unwrap(), [[pairs, pairs, "0"]]);
+}
+
+/// Each has a few rows in a halo, and thousands of them share a batch.
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn many_short_series_in_a_halo_take_little_memory() {
+    let mut rig = rig_of(files()).await;
+    let sql = "SELECT count(it), sum(id % 101 * it) FROM
+                 (SELECT id, lag(x) OVER (PARTITION BY sensor, id % 200 ORDER BY ts, id) AS it
+                  FROM t WHERE sensor < 100)";
+    let expected = ask(&rig.session(), sql).await.unwrap();
+    let plan = rig.plan(sql, sizes(0)).await.unwrap();
+    assert!(plan.explain(&rig.context()).await.unwrap().contains("with a halo"));
+    rig.runtime = RuntimeEnvBuilder::new().with_memory_limit(96 << 20, 1.0).build_arc().unwrap();
+    for joins in [Joins::Hashed, Joins::Merged] {
+        rig.joins = joins;
+        let mut outputs = Vec::new();
+        for index in 0..plan.stages()[0].tasks {
+            outputs.push(rig.attempt(&plan, (0, index), &Default::default()).await.unwrap());
+        }
+        let outputs = rig.run_on(&plan, [(0, outputs)].into()).await.unwrap();
+        assert_eq!(rig.answer(&plan, &outputs).await.unwrap(), expected);
+    }
 }
 
 #[tokio::test]

@@ -237,7 +237,9 @@ impl Halos {
         }
         let own = [before(at)..rows.rows, 0..before(at)];
         let given = if is_closed { 0..rows.rows } else { own[end].clone() };
-        buffer.hold(rows, 1)?.run(given).into_iter().for_each(|run| buffer.add(series, run));
+        // A copy of their own, or each series would be charged for the whole batch that its rows came in.
+        let rows = buffer.hold(rows.compacted()?, 1)?;
+        rows.run(given).into_iter().for_each(|run| buffer.add(series, run));
         Ok(())
     }
 }
