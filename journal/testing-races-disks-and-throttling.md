@@ -27,7 +27,7 @@ Now only `SlowDown` and 429 count, which mends the first two rows. That is shown
 | Clients that hang up and come back elsewhere, and one of two that leaves | Right answers. |
 | Three live nodes with copies of one cache, beside writes | They counted as one for about a minute, with a heartbeat of 3 s, and then drew new numbers. No request failed. |
 | A paused process that wakes beside its successor on the same folder | One 503, and each of 551 rows counted once. |
-| One id at three nodes at once, on a store that takes a second: 51 ids, of queries, writes and both | No write was applied twice. In the 23 where we looked, no answer differed from a job's that had come before it. |
+| One id at three nodes at once, on a store that takes a second: 51 ids, of queries, writes and both | No write was applied twice. In the nine jobs where we looked, no answer differed from a job's that had come before it. |
 | An outage of 15 s, and `hostile` | As on 49dae4aa. |
 | A token that is expired for 4 s | Queries get 503 at once, where they waited. Writes wait, and succeed. |
 | The history checker: 6 nodes, 3 minutes, seed 770131, 64 faults | All 37 checks passed. |
