@@ -77,7 +77,7 @@ Many figures were taken on a busy machine, and say so. See [where the time goes 
 - [Rolling upgrades: a job belongs to one build](rolling-upgrades.md)
 - [Keeping tasks with their data, and resting slow nodes](keeping-tasks-at-home.md)
 - [A scan in fewer trips, on more nodes, reading less](a-job-in-fewer-trips.md)
-- [What a job's own objects cost 700 boards](jobs-among-700.md)
+- [What a job's own objects cost 700 boards](jobs-among-700.md), and [the board's reads at the start of a run of jobs](the-start-of-a-run-of-jobs.md)
 - [Exact quantiles and distinct counts of values that never repeat](frugal-aggregates.md)
 
 **Upkeep**
@@ -148,4 +148,5 @@ Many figures were taken on a busy machine, and say so. See [where the time goes 
 - [The last check of format 2](the-last-check-of-format-2.md)
 - [The check after the changes to packs, partials and jobs](the-check-after-packs-and-partials.md), and [its hour of faults](the-hour-on-a-machine-of-its-own.md)
 - [The checker on format 3](the-check-of-format-3.md)
+- Independent tests of [races, restarts and throttling](testing-races-disks-and-throttling.md), of [light questions and the pyramid](testing-light-questions-and-the-pyramid.md), and of [the closed losses](breaking-the-closed-losses.md)
 - [Past verdicts on the promises](verdicts-on-the-promises.md)
