@@ -176,7 +176,8 @@ impl<'a> Binder<'a> {
         }
     }
 
-    /// `operator` for each group of this task's tiles, with the times of that group.
+    /// `operator` for each group of this task's tiles, with the times of that group. They are in the order in which
+    /// its scan goes through time, which an operator above may rely on.
     fn bind_by_groups(
         &mut self,
         operator: &Plan,
@@ -191,6 +192,10 @@ impl<'a> Binder<'a> {
             plans.push((times, self.bind(operator, task_budget, share)?));
         }
         self.scans.group = outer;
+        let mut last_inputs = std::iter::successors(Some(operator), |it| it.children().pop());
+        if last_inputs.find_map(|it| it.downcast_ref()).is_some_and(ScanExec::goes_backwards) {
+            plans.reverse();
+        }
         Ok(plans)
     }
 

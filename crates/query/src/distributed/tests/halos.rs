@@ -161,6 +161,22 @@ async fn generated_windows_agree_however_series_stop_and_start_at_midnight() {
     check_on(files(), query).await;
 }
 
+/// The upper window needs no margin, and so takes the rows of all of a task's tiles as one stream.
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn a_backward_window_over_one_with_margins_gets_the_latest_tile_first() {
+    let rig = rig_of(files()).await;
+    let w = "PARTITION BY sensor ORDER BY ts DESC RANGE";
+    let sql = format!(
+        "SELECT count(*), sum(id % 101 * it) FROM
+           (SELECT id, sum(x) OVER ({w} BETWEEN '0 s' PRECEDING AND '0 s' FOLLOWING) AS it FROM
+             (SELECT sensor, ts, id, max(x) OVER ({w} '300 s' PRECEDING) AS x FROM t WHERE sensor < 100))"
+    );
+    let expected = ask(&rig.session(), &sql).await.unwrap();
+    for layout in 0..4 {
+        assert_eq!(rig.ask(&sql, sizes(layout)).await.unwrap(), expected);
+    }
+}
+
 /// The plan of `sql`, and how many bytes of boundaries its tasks put aside.
 async fn boundaries(rig: &Rig, sql: &str, sizes: Sizes) -> (String, u64) {
     let plan = rig.plan(sql, sizes).await.unwrap();
