@@ -13,5 +13,7 @@ Simulated, with 1,000 nodes and four clients who send tiny jobs for 10 s:
 | the sleepers' polls taken from the budget | 16 | 3,566 to 5,567 | 56 to 73 |
 | **changes also counted over 250 ms, less one** | 24 | 3,159 to 4,543 | 43 to 59 |
 
-The third and fourth leave the peak. The lower budget removes it, but would delay every scan of 700 boards by some 40 ms (arithmetic). The short count changes nothing after a lone change, which is what the farm's scans make.
-It costs a large swarm three tenths of its rate when jobs come at several a second.
+The third and fourth leave the peak. The lower budget removes it, but would delay every scan of 700 boards by some 40 ms (arithmetic). The short count costs a large swarm three tenths of its rate when small jobs come at several a second.
+
+At first it applied to every job, on the guess that the farm's scans make only lone changes. But hundreds of boards poll so seldom that they often see two at once, and then waited up to 2.5 s for their next poll.
+`slow_boards_hold_up_only_the_first_scans_that_meet_them` failed, with a tail of 4.1 s where it allows 3.3. So the short count now applies only while at most 256 nodes are awake.

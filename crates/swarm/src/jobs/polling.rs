@@ -122,7 +122,9 @@ impl Changes {
             return SLOWEST;
         };
         let awake = widest.size(roster) as u32;
-        let polls_to_spare = MOST_GETS_PER_SECOND / f64::from(awake) - self.expected_rate(now);
+        // Hundreds poll so seldom that two changes in one poll would pass for a run.
+        let changes = if awake > MANY { self.bustle(now) } else { self.expected_rate(now) };
+        let polls_to_spare = MOST_GETS_PER_SECOND / f64::from(awake) - changes;
         let affordable = Duration::try_from_secs_f64(polls_to_spare.recip()).unwrap_or(SLOWEST);
         let fastest = FASTEST.max(POLL_PER_NODE * awake).max(affordable);
         let lull_per_poll = if awake > MANY { LULL_PER_POLL_OF_MANY } else { LULL_PER_POLL };
