@@ -17,3 +17,4 @@ The third and fourth leave the peak. The lower budget removes it, but would dela
 
 At first it applied to every job, on the guess that the farm's scans make only lone changes. But hundreds of boards poll so seldom that they often see two at once, and then waited up to 2.5 s for their next poll.
 `slow_boards_hold_up_only_the_first_scans_that_meet_them` failed, with a tail of 4.1 s where it allows 3.3. So the short count now applies only while at most 256 nodes are awake.
+That test passes again, with 2.9 s. Its margin is thin all the same: on five other seeds the tail was 2.9 to 4.6 s, and seed 2 fails. So the races do not yet hold the tail to 3 s.
