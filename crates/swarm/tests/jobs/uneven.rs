@@ -6,11 +6,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
 
 use apiary_bucket::sim::{Link, Profile, SimStore, Site};
-use apiary_bucket::{Bucket, Moment, Watched};
+use apiary_bucket::{Bucket, Moment, Verb, Watched};
 use apiary_swarm::jobs::{
     Activity, Assignment, Fault, Input, Jobs, Kind, Plan, Runner, Spec, Stage, TaskId,
 };
@@ -58,6 +58,10 @@ struct Shared {
     /// The processor time that all boards have spent, at an average board's speed.
     work: Mutex<Duration>,
     tiles_fetched: AtomicU32,
+    /// Whether tasks take no time at all.
+    is_trivial: AtomicBool,
+    /// GETs and PUTs, by the kind of their keys.
+    requests: Mutex<BTreeMap<String, [u64; 2]>>,
 }
 
 struct Board {
@@ -80,7 +84,7 @@ impl Drop for Queued<'_> {
 
 impl Board {
     async fn compute(&self, account: &Mutex<Duration>, mut left: Duration) {
-        while !left.is_zero() {
+        while !left.is_zero() && !self.shared.is_trivial.load(Relaxed) {
             let (place, slice) =
                 ((*account.lock(), self.bucket.env().random_u64()), left.min(SLICE));
             self.queue.change(|queue| queue.insert(place));
@@ -112,7 +116,7 @@ struct Scan {
     activity: Mutex<Activity>,
 }
 
-/// A result is the sum of the numbers of its tiles, and how many objects its rows are in.
+/// A result is the sum of the numbers of its tiles, then a 0 for each object that has rows of it, and any rows of its own.
 fn result(sum: u64, objects: usize) -> Bytes {
     [&sum.to_le_bytes()[..], &vec![0; objects]].concat().into()
 }
@@ -132,12 +136,12 @@ impl Scan {
     }
 
     async fn scan(&self, work: Assignment) -> apiary_bucket::Result<Bytes> {
-        let (Assignment { task, part, inputs, output_prefix, .. }, board) = (work, &self.board);
+        let (Assignment { task, part, inputs, output_prefix, inline_bytes }, board) = (work, &self.board);
         let account =
             if part.is_some() || task.stage > 0 { &self.for_parts } else { &self.for_tasks };
         board.compute(account, TIME_TO_BEGIN).await;
         if task.stage > 0 {
-            let objects = inputs[&0].iter().flat_map(|it| &it[8..]);
+            let objects = inputs[&0].iter().flat_map(|it| &it[8..]).filter(|it| **it == 0);
             try_join_all(objects.map(|_| board.bucket.get_range("data", 0..ROWS_BYTES as u64)))
                 .await?;
             board.compute(account, TIME_TO_BEGIN).await;
@@ -157,11 +161,16 @@ impl Scan {
             self.activity.lock().read_bytes += bytes;
             sum += tile.number;
         }
-        board.bucket.put(&format!("{output_prefix}/0"), vec![0; ROWS_BYTES].into()).await?;
+        let result = if ROWS_BYTES < inline_bytes {
+            [&result(sum, 0)[..], &[1; ROWS_BYTES]].concat().into()
+        } else {
+            board.bucket.put(&format!("{output_prefix}/0"), vec![0; ROWS_BYTES].into()).await?;
+            result(sum, 1)
+        };
         if part.is_none() {
             self.note_end(task);
         }
-        Ok(result(sum, 1))
+        Ok(result)
     }
 }
 
@@ -186,7 +195,8 @@ impl Plan for Scan {
 
     fn combine(&self, whole: &Assignment, results: &[Bytes]) -> Result<Bytes, Fault> {
         self.note_end(whole.task);
-        Ok(result(add(results), results.len()))
+        let rest = results.iter().flat_map(|it| it[8..].iter().copied());
+        Ok(add(results).to_le_bytes().into_iter().chain(rest).collect())
     }
 
     async fn activity(&self) -> Option<Activity> {
@@ -211,6 +221,8 @@ struct Outcome {
     /// The processor time that was spent, for each second that the scans needed.
     work: f64,
     tiles_fetched: u32,
+    /// For each scan.
+    requests: u64,
 }
 
 impl Outcome {
@@ -270,6 +282,13 @@ impl Farm {
         for (number, slowness) in self.slowness.iter().cloned().enumerate() {
             let ((bucket, link), shed) = (self.store.connect(), number % self.sites.len());
             link.join(&self.sites[shed]);
+            let shared = self.shared.clone();
+            link.stall_before(move |verb, key| {
+                let depth = if key.starts_with("jobs/") { 4 } else { 1 };
+                let kind = key.split('/').take(depth).last().unwrap().to_owned();
+                shared.requests.lock().entry(kind).or_default()[usize::from(verb == Verb::Put)] += 1;
+                false
+            });
             let config = MemberConfig { site: format!("shed-{shed}"), heartbeat: None };
             let disk = Some(number as u32);
             let member = Member::join_with(bucket.clone(), config, Build::default(), disk);
@@ -361,6 +380,7 @@ impl Farm {
     async fn ask(&self, name: &str, people: usize, scans: usize) -> Outcome {
         let usage = self.store.usage();
         *self.shared.work.lock() = Duration::ZERO;
+        self.shared.requests.lock().clear();
         let person = async |_| {
             let mut times = Vec::new();
             for _ in 0..scans {
@@ -373,7 +393,9 @@ impl Farm {
             + TIME_TO_BEGIN * (self.nodes.len() + 2 * RELAYS) as u32;
         let (after, count) = (self.store.usage(), scans.len() as u64);
         let work = self.shared.work.lock().div_duration_f64(needed * count as u32);
-        let it = Outcome { scans, work, tiles_fetched: self.shared.tiles_fetched.swap(0, Relaxed) };
+        let tiles_fetched = self.shared.tiles_fetched.swap(0, Relaxed);
+        let requests = (after.gets + after.puts - usage.gets - usage.puts) / count;
+        let it = Outcome { scans, work, tiles_fetched, requests };
         println!(
             "{name}, {count} scans: half {:.1}, 90% {:.1}, last {:.1} s; tail {:.1} s in nine of ten; wait {:.1} s, \
              at most {:.1}; {} GETs and {} PUTs each; work {work:.2}; {} tiles fetched; {} boards eased",
@@ -388,6 +410,9 @@ impl Farm {
             it.tiles_fetched,
             self.shared.deals.lock().last().unwrap().eased,
         );
+        let kinds = self.shared.requests.lock().clone().into_iter();
+        let kinds = kinds.map(|(kind, [gets, puts])| format!("{kind} {}+{}", gets / count, puts / count));
+        println!("    {}", Vec::from_iter(kinds.filter(|it| !it.ends_with(" 0+0"))).join(", "));
         it
     }
 }
@@ -403,6 +428,7 @@ async fn slow_boards_hold_up_only_the_first_scans_that_meet_them() {
     let uneven = farm.ask("uneven", 3, 10).await;
     assert!(uneven.wait() < even.wait() * 1.3 && uneven.tail() < even.tail() * 1.5);
     assert!(even.work.max(uneven.work) < 1.1);
+    assert!(even.requests.max(uneven.requests) < 1000 * farm.nodes.len() as u64);
 }
 
 #[tokio::test(start_paused = true)]
@@ -432,4 +458,13 @@ async fn boards_that_restart_with_their_cards_scan_at_once_from_those() {
     let after = farm.ask("after it", 1, 2).await;
     assert!(farm.nodes[0].1.roster().alive().count() > farm.nodes.len() * 3 / 2);
     assert!(after.wait() < usual.wait() * 2.0 && after.tiles_fetched == 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_scan_with_no_work_takes_few_round_trips() {
+    let mut farm = Farm::start().await;
+    farm.shared.is_trivial.store(true, Relaxed);
+    farm.tiles.retain(|tile| tile.holders.is_some());
+    farm.ask("no work, after a lull", 1, 1).await;
+    assert!(farm.ask("no work", 1, 6).await.wait() < 2.5);
 }
