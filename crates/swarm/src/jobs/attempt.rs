@@ -5,7 +5,8 @@
 //! name in lease ──┘
 //! ```
 //!
-//! An attempt is on record before it runs, so that a task which kills its node is always counted.
+//! An attempt is on record before it runs, so that a task which kills its node is always counted. The job itself is
+//! the record of the first attempts of a [wide](super::job::Job::is_wide) stage, which then take one PUT each.
 //! One that has lost several nodes is run [in quarantine](super::Plan::run_in_quarantine). That
 //! changes only where it is computed: this node still claims and publishes, under its own lease.
 //! There it starts only once the lease names it, so a node that dies sooner was not killed by it.
@@ -31,6 +32,8 @@ use crate::{Hold, Lease, LeaseLost, NodeId, Urgency};
 
 /// How often a long attempt checks whether another has beaten it.
 const LOOK_FOR_WINNER_EVERY: Duration = Duration::from_secs(2);
+/// A job that is older when a node hears of it may have been posted again, with most of its tasks done.
+const NEW_FOR: Duration = Duration::from_secs(10);
 const KEEP_IDLE_TASK_PERMIT_FOR: Duration = Duration::from_secs(1);
 /// An attempt that takes longer than this is logged, with where the time went.
 const SLOW: Duration = Duration::from_secs(3);
@@ -46,7 +49,8 @@ impl PendingHold {
         let holding = view.job.holding(task);
         let lease = worker.member.lease();
         let holder = lease.clone();
-        let hold = async move { holder.hold(holding, Urgency::Urgent).await.map(Arc::new) };
+        let urgency = if view.job.is_wide(task.stage) { Urgency::Moderate } else { Urgency::Urgent };
+        let hold = async move { holder.hold(holding, urgency).await.map(Arc::new) };
         PendingHold { lease, hold: worker.env().spawn(hold).shared() }
     }
 
@@ -80,6 +84,10 @@ impl Run {
     /// Gives way if `claim` is refused.
     pub(super) async fn attempt(self, claim: Change, inputs: Results, mut means: Means) {
         let mut cursor = self.view.cursor(self.task);
+        if let Change::Claim { attempts_seen: 0, job_known_for, began_ms, .. } = claim {
+            let heard_after = Duration::from_millis(began_ms).saturating_sub(job_known_for);
+            cursor.begin(self.node(), &claim, heard_after < NEW_FOR);
+        }
         if self.stake.lease.is_lost() || self.claim(&mut cursor, claim).await.is_err() {
             return;
         }
@@ -150,7 +158,7 @@ impl Run {
                 parts::run(&self.view, self.name, assignment, holders.clone()).boxed()
             }
             Means::Whole(_) if claimed.attempts.len() > 1 || owner != Some(self.name) => {
-                parts::take_over(&self.view, self.name, assignment).boxed()
+                parts::take_over(&self.view, &self.worker.board, self.name, assignment).boxed()
             }
             Means::Whole(_) => self.view.plan.run(assignment),
         };
@@ -209,6 +217,9 @@ impl Run {
     /// `None` if nobody wants to hear any more of this attempt.
     async fn unless_interrupted(&self, work: impl Future<Output = Change>) -> Option<Change> {
         let look_for_winner = async {
+            if self.view.job.is_wide(self.task.stage) {
+                self.view.rounds.until_dealt(self.task).await;
+            }
             loop {
                 self.worker.env().sleep(self.worker.env().jitter(LOOK_FOR_WINNER_EVERY)).await;
                 self.view.look(self.task, Interest::Ending).await.ok();
@@ -232,6 +243,7 @@ impl Run {
         };
         let Err(refusal) = published else {
             self.worker.counts.lock().outputs += 1;
+            trace!(self.view, "won {} attempts={} own={}", self.task, cursor.state.attempts.len(), self.view.job.placement.owner(self.task) == Some(self.name));
             return;
         };
         tracing::info!(job = self.view.job.id(), task = %self.task, ?refusal, "an output was refused");

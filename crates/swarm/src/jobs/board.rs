@@ -37,6 +37,9 @@ const LONG_UNSEEN: Duration = Duration::from_secs(1);
 const LONGEST_GAP: Duration = Duration::from_secs(15);
 const MOST_CHANGES_BETWEEN_POLLS: u64 = 200;
 
+/// Nodes that poll more often than this are as good as awake.
+const WORTH_ROUSING: Duration = Duration::from_secs(1);
+
 /// How many entries the loser of a race reads at once.
 const READ_AHEAD: u64 = 4;
 
@@ -46,46 +49,49 @@ pub(super) type Postings = BTreeMap<JobKey, Posting>;
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(from = "Spelling", into = "Spelling")]
 pub(super) struct Posting {
-    /// The slot at which somebody last said that the job was wanted, or [`FORSAKEN`].
-    renewed: Slot,
-    #[serde(rename = "circle")]
+    /// The slot at which somebody last said that the job was wanted. `None` if its last client has stopped waiting.
+    renewed: Option<Slot>,
     pub(super) participant_set: ParticipantSet,
+    /// How many [rounds](super::rounds) have been dealt.
+    pub(super) rounds: u64,
 }
 
-/// Says that the last client who was known to wait for a job has stopped.
-const FORSAKEN: Slot = Slot(u64::MAX);
+/// In the bucket the rounds and the slot share a number, of which the slot has so many bits. All of them are set if there is none.
+const SLOT_BITS: u32 = 44;
+const NO_SLOT: u64 = (1 << SLOT_BITS) - 1;
 
 impl Posting {
     /// Whether nobody waits for the job, which then goes after all others, and keeps none off the board.
     pub(super) fn is_forsaken(&self) -> bool {
-        self.renewed == FORSAKEN
+        self.renewed.is_none()
     }
 }
 
-/// A posting in the bucket. One for everybody is only its slot.
+/// A posting in the bucket, which every build must be able to read. One for everybody is only its number.
 #[derive(Serialize, Deserialize)]
 #[serde(untagged)]
 enum Spelling {
-    ForEverybody(Slot),
-    ForSome(Slot, ParticipantSet),
+    ForEverybody(u64),
+    ForSome(u64, ParticipantSet),
 }
 
 impl From<Spelling> for Posting {
     fn from(spelling: Spelling) -> Posting {
-        match spelling {
-            Spelling::ForEverybody(renewed) => {
-                Posting { renewed, participant_set: ParticipantSet::EVERYBODY }
-            }
-            Spelling::ForSome(renewed, participant_set) => Posting { renewed, participant_set },
-        }
+        let (number, participant_set) = match spelling {
+            Spelling::ForEverybody(number) => (number, ParticipantSet::EVERYBODY),
+            Spelling::ForSome(number, participant_set) => (number, participant_set),
+        };
+        let renewed = Some(number & NO_SLOT).filter(|&slot| slot != NO_SLOT).map(Slot);
+        Posting { renewed, participant_set, rounds: number >> SLOT_BITS }
     }
 }
 
 impl From<Posting> for Spelling {
-    fn from(Posting { renewed, participant_set }: Posting) -> Spelling {
+    fn from(Posting { renewed, participant_set, rounds }: Posting) -> Spelling {
+        let number = rounds << SLOT_BITS | renewed.map_or(NO_SLOT, |slot| slot.0 & NO_SLOT);
         match participant_set {
-            ParticipantSet::EVERYBODY => Spelling::ForEverybody(renewed),
-            _ => Spelling::ForSome(renewed, participant_set),
+            ParticipantSet::EVERYBODY => Spelling::ForEverybody(number),
+            _ => Spelling::ForSome(number, participant_set),
         }
     }
 }
@@ -96,6 +102,8 @@ pub(super) enum Edit {
     Renew(JobKey),
     /// Whoever still waits for the job renews it on seeing this.
     Forsake(JobKey),
+    /// Says that the job has had so many rounds.
+    Count(JobKey, u64),
     TakeDown(JobKey),
 }
 
@@ -126,6 +134,8 @@ struct Known {
     /// When this node last began a task of a query.
     queried_at: Option<Moment>,
     crowded_until: Option<Moment>,
+    /// By when all will have seen the last entry that was to [rouse](Board::rouse_swarm) them.
+    all_roused_by: Option<Moment>,
     /// When this was last known to be the head.
     current_at: Option<Moment>,
     /// Since when there has been no long gap between such moments.
@@ -193,9 +203,33 @@ impl Board {
     }
 
     /// Roughly the longest that any node in `participant_set` now waits between polls.
-    pub(super) fn poll_interval(&self, participant_set: ParticipantSet) -> Duration {
+    fn poll_interval(&self, participant_set: ParticipantSet) -> Duration {
         let roster = self.member.roster();
         self.known.read(|known| known.changes.interval(participant_set, &roster, self.env().now()))
+    }
+
+    /// How long all of `participant_set` may take to see a change. Some may be asleep yet, though there has just been one.
+    pub(super) fn waking(&self, participant_set: ParticipantSet) -> Duration {
+        let asleep_for = self.known.read(|known| known.all_roused_by).map(|at| at - self.env().now());
+        self.poll_interval(participant_set).max(asleep_for.unwrap_or_default())
+    }
+
+    /// Has the nodes of a large swarm poll quickly, if they do not. The sign is an entry that changes nothing.
+    pub(super) async fn rouse_swarm(&self) -> Result<()> {
+        let on_call = ParticipantSet::on_call(&self.member.roster(), self.member.build());
+        let _writing = self.writing.lock().await;
+        if !self.is_hinted() || self.poll_interval(on_call) < WORTH_ROUSING {
+            return Ok(());
+        }
+        if !self.is_nearly_current() {
+            self.refresh().await?;
+        }
+        let (next, postings) = self.known.read(|known| (known.next, known.postings.clone()));
+        match self.chain.claim(next, &postings).await? {
+            Claim::Won => self.learn(next, postings),
+            Claim::Lost(theirs) => self.learn(next, theirs),
+        }
+        Ok(())
     }
 
     /// The narrowest participant set whose jobs concern this node.
@@ -402,10 +436,16 @@ impl Board {
             let concerned =
                 known.postings.values().chain(postings.values()).map(|it| it.participant_set);
             // Between two empty boards there was a job, and it was over before we looked.
-            known.changes.note(count, concerned.max().unwrap_or(narrowest), now);
+            let concerned = concerned.max().unwrap_or(narrowest);
+            if count == 1 && postings == known.postings {
+                known.all_roused_by = Some(now + polling::SLOWEST);
+                known.changes.note(count, ParticipantSet::EVERYBODY, now);
+            } else {
+                known.changes.note(count, concerned, now);
+            }
             known.sightings.retain(|job, _| postings.contains_key(job));
             for (job, posting) in postings.iter() {
-                if known.postings.get(job) != Some(posting) {
+                if known.postings.get(job).map(|it| it.renewed) != Some(posting.renewed) {
                     let first = Sighting { posted_at: now, renewed_at: now, is_in_backlog: true };
                     known.sightings.entry(*job).or_insert(first).renewed_at = now;
                 }
@@ -485,13 +525,16 @@ fn apply(postings: &Postings, edits: &[Edit], slot: Slot) -> Postings {
                     let Some((&forsaken, _)) = forsaken else { continue };
                     postings.remove(&forsaken);
                 }
-                postings.entry(job).or_insert(Posting { renewed: slot, participant_set });
+                postings.entry(job).or_insert(Posting { renewed: Some(slot), participant_set, rounds: 0 });
             }
             Edit::Forsake(job) => {
-                postings.entry(job).and_modify(|posting| posting.renewed = FORSAKEN);
+                postings.entry(job).and_modify(|posting| posting.renewed = None);
+            }
+            Edit::Count(job, rounds) => {
+                postings.entry(job).and_modify(|it| it.rounds = it.rounds.max(rounds));
             }
             Edit::Renew(job) => {
-                postings.entry(job).and_modify(|posting| posting.renewed = slot);
+                postings.entry(job).and_modify(|posting| posting.renewed = Some(slot));
             }
             Edit::TakeDown(job) => {
                 postings.remove(&job);

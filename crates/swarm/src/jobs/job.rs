@@ -310,9 +310,32 @@ impl Job {
         self.inputs[stage].iter().any(|input| matches!(input, Input::Grouped { .. }))
     }
 
-    /// Whether `stage` is such an earlier one.
-    pub(super) fn is_relayed(&self, stage: usize) -> bool {
-        self.inputs.iter().flatten().any(|&it| it.stage() == stage && it != Input::Whole(stage))
+    /// If `stage` is a query's, is read through relays, and has a task or so for each node: their stage, and how they read it.
+    pub(super) fn relays_of_wide(&self, stage: usize) -> Option<(usize, Input)> {
+        let tasks = self.placement.tasks(stage);
+        if self.kind != Kind::Query || tasks > self.placement.nodes() * 2 || self.is_relay(stage) {
+            return None;
+        }
+        let is_grouped = |input: &&Input| input.stage() == stage && **input != Input::Whole(stage);
+        let mut stages = self.inputs.iter().enumerate();
+        stages.find_map(|(relays, inputs)| Some((relays, *inputs.iter().find(is_grouped)?)))
+    }
+
+    /// Whether `stage` is such a one, or its relays. It would cost too much to look after each of their tasks. So the job
+    /// is itself the claim of their owners, and nobody stands by until a [round](super::rounds) says so.
+    pub(super) fn is_wide(&self, stage: usize) -> bool {
+        let is_read_here = |it: &Input| self.relays_of_wide(it.stage()) == Some((stage, *it));
+        self.relays_of_wide(stage).is_some() || self.inputs[stage].iter().any(is_read_here)
+    }
+
+    pub(super) fn has_wide_stage(&self) -> bool {
+        (0..self.stages()).any(|stage| self.is_wide(stage))
+    }
+
+    /// The chain of `task`, of which nothing has been read.
+    pub(super) fn cursor(&self, bucket: &Bucket, task: TaskId) -> task::Cursor {
+        let claimant = self.placement.owner(task).filter(|_| self.is_wide(task.stage));
+        task::Cursor::new(bucket, self.task_prefix(task), claimant)
     }
 
     /// About how many nodes read all of `stage`, those that stand by included.

@@ -15,8 +15,10 @@
 //! jobs/KEY/NONCE/tasks/STAGE.INDEX/SLOT   a task's chain
 //! jobs/KEY/NONCE/manifests/STAGE          a copy of the endings of a stage's chains
 //! jobs/KEY/NONCE/progress/NODE            how long a node expects to need for its tasks
-//! jobs/KEY/NONCE/asked/NODE/SLOT          the parts of others' tasks that a node is asked for
-//! jobs/KEY/NONCE/parts/STAGE.INDEX.PART   the result of such a part
+//! jobs/KEY/NONCE/driver                   that some node drives the job
+//! jobs/KEY/NONCE/tallies/STAGE.INDEX      how the group of that relay stands
+//! jobs/KEY/NONCE/rounds/SLOT              who is to do which late tasks
+//! jobs/KEY/NONCE/parts/STAGE.INDEX.PART   the result of a part of one
 //! jobs/KEY/NONCE/out/STAGE.INDEX.RANDOM/  what one attempt wrote
 //! jobs/KEY/NONCE/out/answer.RANDOM/       the rows of a long answer, as one node made them
 //! jobs/KEY/note                           which node is doing some work alone; KEY is of the id only
@@ -78,10 +80,10 @@ impl JobKey {
         let job = JobKey(hex::decode(job).ok().filter(|_| is_hex(job, 32))?.try_into().ok()?);
         match rest {
             ["job" | "job.copy" | "note" | "working" | "awaited"] => Some((job, None)),
-            [nonce, "end" | "last-step" | "attended" | "refused"]
+            [nonce, "end" | "last-step" | "attended" | "refused" | "driver"]
             | [nonce, "answered" | "answered.copy" | "kept" | "kept.copy"]
             | [nonce, "tasks" | "asked", _, _]
-            | [nonce, "manifests" | "progress" | "parts", _]
+            | [nonce, "manifests" | "progress" | "parts" | "tallies" | "rounds", _]
             | [nonce, "out", _, ..]
                 if is_hex(nonce, 16) =>
             {
@@ -170,8 +172,16 @@ impl JobKey {
         format!("{JOBS}/{self}/{nonce:016x}/progress/{node}")
     }
 
-    pub(super) fn part_requests(self, nonce: u64, node: u64) -> String {
-        format!("{JOBS}/{self}/{nonce:016x}/asked/{node:016x}")
+    pub(super) fn driver(self, nonce: u64) -> String {
+        format!("{JOBS}/{self}/{nonce:016x}/driver")
+    }
+
+    pub(super) fn tally(self, nonce: u64, relay: TaskId) -> String {
+        format!("{JOBS}/{self}/{nonce:016x}/tallies/{relay}")
+    }
+
+    pub(super) fn rounds(self, nonce: u64) -> String {
+        format!("{JOBS}/{self}/{nonce:016x}/rounds")
     }
 
     pub(super) fn part(self, nonce: u64, task: TaskId, number: usize) -> String {

@@ -1,144 +1,340 @@
-//! Which tasks are late, and what to do about them: pure functions of what a reader knows.
+//! What the [driver](super::driver) does next about one stage: a pure function of what it knows, and of the time.
 //!
-//! A task is late by comparison with its *peers*, the other tasks that the same node waits for. When three quarters
-//! of them have ended, or half, the rest get a part of the time that those took. So a swarm that is merely busy, or
-//! a store that is slow, makes nothing late, and at most half of the tasks are ever run twice. What the late node
-//! says of its progress plays no part. [`race`](super::race) acts on this.
+//! A task is *late* by comparison with the others of its stage. When three quarters of them have ended, or half, the
+//! rest get a part of the time that those took. So a swarm that is merely busy, or a store that is slow, makes nothing
+//! late, and at most half of the tasks are ever run twice. What the late node says of its progress plays no part.
+//!
+//! | what is wrong | the next [round](super::rounds) |
+//! | --- | --- |
+//! | a task of tiles is late, or its node has refused it | deals its parts to their other holders, and the whole to its reader |
+//! | such a holder is late too | names a node that has finished to fetch the part, as far as links allow |
+//! | a relay is silent, or on a late node | deals it, and so its group, to a node that has finished |
+//! | anything else is late, or none of that has helped | summons the task's [stand-bys](super::work) |
 
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::time::Duration;
 
 use apiary_bucket::Moment;
+use serde::{Deserialize, Serialize};
 
-use super::task::{AttemptState, State};
+use super::TaskId;
+use super::budget::{FOR_FIRST_HOLDER, FOR_LATER_HOLDER};
+use super::rounds::Deal;
 use crate::NodeId;
 
-/// All that times a race. The reasons are in `journal/racing-late-tasks.md`.
+/// All that times the rounds. The reasons are in `journal/rounds.md`.
 pub(super) struct Timings {
-    /// Once this part of the peers has ended, the rest get this many times as long again.
-    marks: [(f64, f64); 2],
-    /// And this many round trips. A race takes longer than that to start.
+    /// Once this part of a stage has ended, the rest get this many times as long again.
+    marks: [(f64, f64); 3],
+    /// And this many round trips.
     margin_round_trips: u32,
-    /// No task is late before a job is this old, so until then nobody listens for requests for parts.
-    pub(super) quiet_for: Duration,
-    /// A node listens this many times in the time that the job has taken, with pauses in this range.
+    /// Nothing is late before a job is this old.
+    pub(super) least_age: Duration,
+    /// Each round costs every node of the job two GETs.
+    between_rounds: Duration,
+    /// How late word of a relay may be. After this many have taken a relay's place, it is left to its stand-bys.
+    relay_margin: Duration,
+    most_substitutes: usize,
+    /// What one round may have each site fetch, only because the holders are slow.
+    fetched_bytes_per_site: u64,
+    /// A relay's first tally is due by then. Later ones follow news, with pauses in this range.
+    pub(super) first_tally: Duration,
+    pub(super) tally_every: (Duration, Duration),
+    /// How often the driver reads the tallies, and thinks again.
+    pub(super) tick: Duration,
+    /// A relay pauses for this long for each task that it has looked at.
+    pub(super) pause_per_look: Duration,
+    /// But it looks at least so many times in the time that it has waited.
     pub(super) looks_per_age: u32,
-    pub(super) look_every: (Duration, Duration),
+    /// A node that is to fetch a part leaves it to its holder for this long.
+    pub(super) fetcher_waits: Duration,
+    /// How long summoned stand-bys leave a task to a node that it was dealt to, and otherwise to its owner's first report.
+    pub(super) stand_bys_wait: (Duration, Duration),
+    /// How often the driver says that it is there, and how often each node in turn checks that.
+    pub(super) driver_says_every: Duration,
+    pub(super) time_per_deputy: Duration,
     /// How often the result of a part is looked for.
-    pub(super) poll_part_every: Duration,
+    pub(super) poll_part_every: (Duration, Duration),
     /// About how long it takes to ask for a part and get it.
     pub(super) time_to_ask: Duration,
     /// What can be fetched in this long costs the link too little to wait for those who have it.
     pub(super) cheap_fetch: Duration,
 }
 
-pub(super) const TIMINGS: Timings = Timings {
-    marks: [(0.75, 0.3), (0.5, 1.2)],
-    margin_round_trips: 3,
-    quiet_for: Duration::from_millis(1_500),
-    looks_per_age: 10,
-    look_every: (Duration::from_millis(400), Duration::from_secs(2)),
-    poll_part_every: Duration::from_millis(200),
+pub(super) fn knob(name: &str, usual: f64) -> f64 { std::env::var(name).map_or(usual, |it| it.parse().unwrap()) }
+pub(super) static TIMINGS: std::sync::LazyLock<Timings> = std::sync::LazyLock::new(|| Timings {
+    marks: [(knob("M0", 0.9), knob("A0", 0.3)), (0.75, knob("A1", 0.3)), (0.5, 1.2)],
+    margin_round_trips: 0,
+    least_age: Duration::from_millis(1_500),
+    between_rounds: Duration::from_secs_f64(knob("BR", 1.0)),
+    relay_margin: Duration::from_secs_f64(knob("RM", 0.8)),
+    most_substitutes: 2,
+    fetched_bytes_per_site: knob("FB", 12e6) as u64,
+    first_tally: Duration::from_secs(4),
+    tally_every: (Duration::from_secs_f64(knob("TE", 0.5)), Duration::from_millis(1_500)),
+    tick: Duration::from_millis(250),
+    pause_per_look: Duration::from_secs_f64(knob("PPL", 0.06)),
+    looks_per_age: knob("LPA", 4.0) as u32,
+    fetcher_waits: Duration::from_secs_f64(knob("FW", 0.7)),
+    stand_bys_wait: (Duration::from_secs(4), Duration::from_millis(1_500)),
+    driver_says_every: Duration::from_secs(2),
+    time_per_deputy: Duration::from_millis(250),
+    poll_part_every: (Duration::from_millis(150), Duration::from_secs(1)),
     time_to_ask: Duration::from_secs(2),
     cheap_fetch: Duration::from_millis(500),
-};
+});
 
-/// A peer that has its output.
-#[derive(Debug, Clone, Copy)]
-pub(super) struct Ended {
-    /// When the reader learnt of that.
-    pub(super) at: Moment,
-    pub(super) took: Duration,
-    /// Whether it spent most of its time fetching or sending.
-    pub(super) waited_for_link: bool,
+/// How a task stands, as far as is known.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub(super) enum Standing<At = Moment> {
+    WithOwner,
+    /// Its own node has given it up, or has gone.
+    Refused,
+    /// Others have stepped in, or it may have killed its node.
+    Taken,
+    Ended {
+        /// When its reader learnt of that.
+        at: At,
+        took_ms: u64,
+        /// Whether it spent most of its time fetching or sending.
+        waited_for_link: bool,
+    },
 }
 
-/// What a reader knows of the tasks that it waits for.
-pub(super) struct Peers {
-    pub(super) count: usize,
-    pub(super) ended: Vec<Ended>,
-    /// When the reader heard of the job.
-    pub(super) heard: Moment,
+impl<At: Copy> Standing<At> {
+    pub(super) fn has_ended(&self) -> bool {
+        matches!(self, Standing::Ended { .. })
+    }
+
+    /// The same with another way to tell the time.
+    pub(super) fn timed<Other>(self, time: impl Fn(At) -> Other) -> Standing<Other> {
+        match self {
+            Standing::WithOwner => Standing::WithOwner,
+            Standing::Refused => Standing::Refused,
+            Standing::Taken => Standing::Taken,
+            Standing::Ended { at, took_ms, waited_for_link } => {
+                Standing::Ended { at: time(at), took_ms, waited_for_link }
+            }
+        }
+    }
+}
+
+/// What the driver knows of one task.
+#[derive(Debug, Clone)]
+pub(super) struct Seen {
+    pub(super) task: TaskId,
+    pub(super) owner: NodeId,
+    /// That of its owner.
+    pub(super) site: usize,
+    pub(super) standing: Standing,
+    /// When rounds have dealt it, and [to](Deal::to) whom.
+    pub(super) deals: Vec<(Moment, Option<NodeId>)>,
+}
+
+/// What it knows of a relay.
+#[derive(Debug, Clone)]
+pub(super) struct SeenRelay {
+    pub(super) seen: Seen,
+    pub(super) group: Range<usize>,
+    /// When its next tally is due, if it has written any.
+    pub(super) tally_due: Option<Moment>,
+    /// When the driver last read the group's chains itself.
+    pub(super) looked: Option<Moment>,
+}
+
+/// All that it knows of a stage.
+pub(super) struct Scene<'a> {
+    pub(super) tasks: Vec<Seen>,
+    /// If the stage is [wide](super::job::Job::is_wide). Otherwise the driver reads its tasks, and their stand-bys need no summons.
+    pub(super) relays: Vec<SeenRelay>,
+    pub(super) driver: NodeId,
+    /// When the stage had its inputs.
+    pub(super) ready: Moment,
+    /// Nothing is late before this, since its node may not have heard of it.
+    pub(super) awake: Moment,
+    /// In a crowd, tasks wait their turn at some nodes and not at others, and no holder has time to spare.
+    pub(super) is_crowded: bool,
     pub(super) round_trip: Duration,
+    /// The holders of a task's parts, and the bytes of them all.
+    pub(super) parts: &'a dyn Fn(TaskId) -> (Vec<Option<u64>>, u64),
 }
 
-/// What a reader does about one of those.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[derive(Debug, PartialEq, Eq)]
 pub(super) enum Action {
-    /// Nothing, until more peers have ended or this moment has come.
-    Wait(Option<Moment>),
-    Race,
-    /// It has ended, or others have stepped in, and the [stand-bys](super::work) look after what follows.
-    Leave,
+    Wait,
+    /// Read the chains of the groups of these relays, whose word is missing.
+    Look(Vec<usize>),
+    Deal(Vec<Deal>),
+}
+
+/// When, after how long, and whether the link set the pace.
+fn endings<'a>(tasks: impl IntoIterator<Item = &'a Seen>) -> Vec<(Moment, Duration, bool)> {
+    let ending = |it: &Seen| match it.standing {
+        Standing::Ended { at, took_ms, waited_for_link } => {
+            Some((at, Duration::from_millis(took_ms), waited_for_link))
+        }
+        _ => None,
+    };
+    tasks.into_iter().filter_map(ending).collect()
+}
+
+fn usual_time<'a>(tasks: impl IntoIterator<Item = &'a Seen>) -> Option<Duration> {
+    let mut times = Vec::from_iter(endings(tasks).into_iter().map(|(_, took, _)| took));
+    times.sort();
+    times.get(times.len() / 2).copied()
+}
+
+impl Seen {
+    fn last_dealt(&self) -> Option<Moment> {
+        self.deals.last().map(|&(at, _)| at)
+    }
+
+    fn dealt_to(&self) -> impl Iterator<Item = NodeId> {
+        self.deals.iter().filter_map(|&(_, to)| to)
+    }
+
+    /// In case a round was lost, or all who stood by have died.
+    fn needs_summons(&self, now: Moment) -> bool {
+        self.last_dealt().is_none_or(|at| now - at >= FOR_LATER_HOLDER)
+    }
 }
 
 impl Timings {
-    /// When those of `peers` that have not ended are late, as far as can be told yet.
-    pub(super) fn late_at(&self, peers: &Peers) -> Option<Moment> {
-        // Where links set the pace, a second run takes from the first.
-        if peers.ended.iter().filter(|it| it.waited_for_link).count() * 2 > peers.ended.len() {
-            return None;
+    pub(super) fn next(&self, scene: &Scene, now: Moment) -> Action {
+        let all = || scene.tasks.iter().chain(scene.relays.iter().map(|it| &it.seen));
+        if all().filter_map(Seen::last_dealt).any(|at| now - at < self.between_rounds) {
+            return Action::Wait;
         }
-        let mut ends = Vec::from_iter(peers.ended.iter().map(|it| it.at));
-        ends.sort();
-        let began = peers.ended.iter().map(|it| it.at.earlier_by(it.took)).min()?;
+        let is_late = self.late_at(scene).is_some_and(|at| at <= now);
+        // Where links set the pace, a second run takes from the first.
+        let ended = endings(&scene.tasks);
+        let is_for_links = ended.iter().filter(|(.., link)| *link).count() * 2 > ended.len();
+        let may_race = is_late && !is_for_links && !scene.is_crowded;
+        let is_slow = |it: &&Seen| may_race && it.standing == Standing::WithOwner;
+        let slow = BTreeSet::from_iter(scene.tasks.iter().filter(is_slow).map(|it| it.owner));
+
+        let relays = scene.relays.iter().enumerate().filter(|it| !it.1.seen.standing.has_ended());
+        let (silent, heard): (Vec<_>, Vec<_>) =
+            relays.partition(|(_, relay)| self.is_silent(scene, relay, is_late, now));
+        let is_unseen = |relay: &SeenRelay| relay.looked.is_none_or(|at| now - at > self.relay_margin);
+        let unseen = Vec::from_iter(silent.iter().filter(|it| is_unseen(it.1)).map(|it| it.0));
+        if !unseen.is_empty() {
+            return Action::Look(unseen);
+        }
+
+        let (mut deals, mut helpers) = (Vec::new(), Helpers::of(scene));
+        let waited = now - scene.ready;
+        let mut substitutes = BTreeMap::new();
+        let on_slow = heard.into_iter().filter(|(_, SeenRelay { seen, .. })| {
+            seen.deals.is_empty() && slow.contains(&seen.owner)
+        });
+        for (number, SeenRelay { seen, .. }) in silent.into_iter().chain(on_slow) {
+            let to = (seen.dealt_to().count() < self.most_substitutes).then(|| helpers.for_relay());
+            substitutes.extend(to.map(|to| (number, to)));
+            deals.push(Deal { to, ..Deal::summons(seen.task, Duration::ZERO, None) });
+        }
+
+        let is_overdue = is_late || waited >= FOR_FIRST_HOLDER;
+        let usual = usual_time(&scene.tasks);
+        for seen in scene.tasks.iter().filter(|it| !it.standing.has_ended()) {
+            let relay = scene.relays.iter().position(|it| it.group.contains(&seen.task.index));
+            let substitute = relay.and_then(|number| substitutes.get(&number).copied());
+            let wants_race = match seen.standing {
+                _ if seen.dealt_to().next().is_some() => substitute.is_some(),
+                Standing::Refused => true,
+                standing => may_race && standing == Standing::WithOwner,
+            };
+            let parts = wants_race.then(|| (scene.parts)(seen.task));
+            let summons = Deal::summons(seen.task, waited, usual);
+            if let Some((holders, bytes)) = parts.filter(|it| it.0.iter().any(Option::is_some)) {
+                let reader = relay.map_or(scene.driver, |number| {
+                    let relay = &scene.relays[number].seen;
+                    relay.dealt_to().last().unwrap_or(relay.owner)
+                });
+                let bytes = bytes / holders.len() as u64;
+                let is_at_slow = |(_, holder): &(usize, &Option<u64>)| {
+                    holder.is_some_and(|it| slow.contains(&NodeId::from_u64(it)))
+                };
+                let fetcher = |(number, _)| {
+                    Some((number, helpers.to_fetch(bytes, self.fetched_bytes_per_site)?))
+                };
+                let fetchers = holders.iter().enumerate().filter(is_at_slow).filter_map(fetcher);
+                let (to, fetchers) = (Some(substitute.unwrap_or(reader)), fetchers.collect());
+                deals.push(Deal { to, holders, fetchers, ..summons });
+            } else if relay.is_some()
+                && (is_overdue || seen.standing != Standing::WithOwner)
+                && seen.needs_summons(now)
+            {
+                deals.push(summons);
+            }
+        }
+        if deals.is_empty() { Action::Wait } else { Action::Deal(deals) }
+    }
+
+    /// When the tasks that have not ended are late, as far as can be told yet.
+    fn late_at(&self, scene: &Scene) -> Option<Moment> {
+        let mut ended = endings(&scene.tasks);
+        ended.sort();
+        let began = ended.iter().map(|&(at, took, _)| at.earlier_by(took)).min()?;
         let after_mark = |&(part, times_again): &(f64, f64)| {
-            let reached = *ends.get(((peers.count as f64 * part) as usize).max(1) - 1)?;
+            let (reached, ..) = *ended.get(((scene.tasks.len() as f64 * part) as usize).max(1) - 1)?;
             Some(reached + (reached - began).mul_f64(times_again))
         };
         let due = self.marks.iter().filter_map(after_mark).min()?;
-        Some((due + peers.round_trip * self.margin_round_trips).max(peers.heard + self.quiet_for))
+        Some((due + scene.round_trip * self.margin_round_trips).max(scene.awake))
     }
 
-    /// For a task that is in this `state`, and was dealt to `owner`.
-    pub(super) fn next(
-        &self,
-        peers: &Peers,
-        (state, owner): (&State, Option<NodeId>),
-        now: Moment,
-    ) -> Action {
-        // A task that has lost a node may be what killed it, and is not tried sooner for being late.
-        let is_with_owner = match &state.attempts[..] {
-            [] => true,
-            [only] => Some(only.name()) == owner && only.state != AttemptState::Expired,
-            _ => false,
-        };
-        match self.late_at(peers) {
-            _ if state.ending.is_some() || !is_with_owner => Action::Leave,
-            Some(late_at) if late_at <= now => Action::Race,
-            later => Action::Wait(later),
+    /// Whether `relay` should have written a tally by `now`, or have ended.
+    fn is_silent(&self, scene: &Scene, relay: &SeenRelay, is_late: bool, now: Moment) -> bool {
+        let (seen, margin) = (&relay.seen, self.relay_margin + scene.round_trip * 4);
+        let group = endings(&scene.tasks[relay.group.clone()]);
+        let complete = group.iter().map(|it| it.0).max().filter(|_| group.len() == relay.group.len());
+        let usual = usual_time(scene.relays.iter().map(|it| &it.seen)).filter(|_| !scene.is_crowded);
+        let wait = usual.map_or(FOR_FIRST_HOLDER, |usual| usual * 2 + margin);
+        match seen.last_dealt() {
+            _ if seen.dealt_to().count() >= self.most_substitutes => seen.needs_summons(now),
+            Some(at) if now - at < margin * 2 => false,
+            None if seen.standing == Standing::Refused => true,
+            _ => match (complete, relay.tally_due) {
+                (Some(complete), _) => now >= complete + wait,
+                (None, Some(due)) => now >= due + margin,
+                (None, None) => is_late || now >= scene.ready.max(scene.awake) + self.first_tally + margin,
+            },
         }
     }
 }
 
-#[cfg(test)]
-mod tests {
-    use apiary_bucket::Env;
+/// The nodes that have finished their own tasks, and what one round has given them.
+struct Helpers {
+    /// With their sites, the quickest first.
+    idle: Vec<(NodeId, usize)>,
+    fetched_bytes: BTreeMap<usize, u64>,
+    driver: NodeId,
+}
 
-    use super::*;
-
-    /// How long after their start the rest of 20 peers are late, if some have ended after so many `seconds`.
-    fn late_after(seconds: impl IntoIterator<Item = u64>, waited_for_link: bool) -> Option<f64> {
-        let heard = Env::simulated(1).now();
-        let ended = |took| Ended { at: heard + took, took, waited_for_link };
-        let ended = seconds.into_iter().map(Duration::from_secs).map(ended).collect();
-        let peers = Peers { count: 20, ended, heard, round_trip: Duration::ZERO };
-        TIMINGS.late_at(&peers).map(|at| (at - heard).as_secs_f64())
+impl Helpers {
+    fn of(scene: &Scene) -> Helpers {
+        let busy = scene.tasks.iter().filter(|it| !it.standing.has_ended() || !it.deals.is_empty());
+        let relays = scene.relays.iter().flat_map(|it| it.seen.dealt_to().chain([it.seen.owner]));
+        let busy = BTreeSet::from_iter(busy.map(|it| it.owner).chain(relays));
+        let mut idle = Vec::from_iter(scene.tasks.iter().filter(|it| !busy.contains(&it.owner)));
+        idle.sort_by_key(|it| endings([*it]));
+        let idle = idle.into_iter().map(|it| (it.owner, it.site)).collect();
+        Helpers { idle, fetched_bytes: BTreeMap::new(), driver: scene.driver }
     }
 
-    #[tokio::test(start_paused = true)]
-    async fn nothing_is_late_until_half_have_ended_and_sooner_once_most_have() {
-        assert_eq!(late_after([10; 9], false), None);
-        assert_eq!(late_after([10; 10], false), Some(22.0));
-        assert_eq!(late_after([10; 15], false), Some(13.0));
+    fn for_relay(&mut self) -> NodeId {
+        self.to_fetch(1, u64::MAX).unwrap_or(self.driver)
     }
 
-    #[tokio::test(start_paused = true)]
-    async fn tasks_that_only_wait_their_turn_are_late_at_the_very_end_if_at_all() {
-        assert!((1..19).all(|ended| late_after(1..=ended, false).is_none_or(|at| at > 19.0)));
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn nothing_is_late_where_links_set_the_pace() {
-        assert_eq!(late_after([10; 19], true), None);
+    /// One at the site that has been given least to fetch, unless that would then be over the `most`.
+    fn to_fetch(&mut self, bytes: u64, most: u64) -> Option<NodeId> {
+        let given = |site| self.fetched_bytes.get(site).copied().unwrap_or(0);
+        let (at, (_, site)) = self.idle.iter().enumerate().min_by_key(|(_, it)| given(&it.1))?;
+        let (site, total) = (*site, Some(given(site) + bytes).filter(|&it| it <= most)?);
+        self.fetched_bytes.insert(site, total);
+        Some(self.idle.remove(at).0)
     }
 }

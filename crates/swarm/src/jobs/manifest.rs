@@ -75,7 +75,7 @@ impl<'a> Manifest<'a> {
             lines.len() == self.width && lines.iter().all(|(_, state)| state.output().is_some())
         };
         let head = |(task, (next, state)): (TaskId, (Slot, State))| {
-            let mut head = Cursor::new(bucket, self.job.task_prefix(task));
+            let mut head = self.job.cursor(bucket, task);
             (head.next, head.state) = (next, state);
             (task, head)
         };

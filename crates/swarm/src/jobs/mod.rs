@@ -10,9 +10,9 @@
 //!
 //! - In a large swarm a job concerns only a [`participant_set`] of nodes, as large as it has work for.
 //! - [`placement`] names three nodes for each task. The first runs it as soon as its inputs exist.
-//! - Whoever waits for some tasks [`race`]s those that are [`late`] beside the rest, in [`parts`], at the nodes that have
-//!   their data.
-//! - The others stand by ([`work`]). They take the task if it stays unclaimed, race it if it is slow,
+//! - The client's node is the [`driver`]. It deals what is [`late`] in [`rounds`]: in [`parts`], to the nodes that have
+//!   their data. It knows a wide stage from the [`tally`] of each relay.
+//! - The others stand by ([`work`]), in a wide stage only once a round summons them. They take the task if it stays unclaimed, race it if it is slow,
 //!   and look out for the death of its [`holders`]. As a job ages, further nodes adopt its tasks.
 //!   Their waits come from one [`budget`].
 //! - Nobody announces that a stage is over. A node reads the chains of the tasks whose output it
@@ -30,10 +30,12 @@
 //!
 //! A job that is off the board is deleted in time ([`garbage`]), and its id can then be used again.
 
+macro_rules! trace { ($v:expr, $($a:tt)*) => { if std::env::var_os("TR").is_some() { println!("T {:04x} {:6} {}", $v.job.nonce as u16, $v.job.age_ms(&$v.bucket), format!($($a)*)); } } }
 mod assignment;
 mod attempt;
 mod board;
 mod budget;
+mod driver;
 pub(crate) mod garbage;
 mod holders;
 mod job;
@@ -49,9 +51,10 @@ mod parts;
 mod placement;
 mod polling;
 mod progress;
-mod race;
 mod reports;
+mod rounds;
 mod survey;
+mod tally;
 mod task;
 mod task_permits;
 mod usage;
@@ -144,7 +147,7 @@ pub trait Plan: Send + Sync + 'static {
 
     /// The pieces in which `task` can be done away from its own node: for each, the [node](Part::node) that has its data.
     /// Those nodes make no claim on the task, so a part must be computed where it cannot kill them.
-    async fn parts(&self, _task: TaskId) -> Vec<Option<u64>> {
+    fn parts(&self, _task: TaskId) -> Vec<Option<u64>> {
         Vec::new()
     }
 
@@ -324,6 +327,12 @@ impl Jobs {
         }
     }
 
+    /// Says that a job for all who are on call will be submitted in a moment, so that a large swarm wakes meanwhile.
+    pub fn rouse_swarm(&self) {
+        let worker = self.worker.clone();
+        self.worker.detach(async move { worker.board.rouse_swarm().await });
+    }
+
     /// Hands a job to the swarm, or joins the one that got this id first. While the swarm is
     /// behind, a new query is refused before anything is written.
     pub async fn submit(&self, id: &str, spec: Spec) -> Result<Handle, Error> {
@@ -349,7 +358,7 @@ impl Jobs {
         worker_set.extend(
             roster.node(member.lease().node()).filter(|node| !on_call.holds(node)).cloned(),
         );
-        let waking = worker.board.poll_interval(participant_set);
+        let waking = worker.board.waking(participant_set);
         let ours = move || {
             Job::new(&id, spec, nonce, &member, (&worker_set, participant_set), waking, born)
         };

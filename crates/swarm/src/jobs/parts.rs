@@ -1,30 +1,33 @@
 //! Sharing a task that is late, or has been taken over, among the nodes that have its data.
 //!
 //! A task's data is cached at its own node, and a second time, in *parts*, at several others. Any other node has
-//! little or none of it, and would take longer to fetch it than the rest of the job takes. So it asks each of those
-//! nodes for the result of its part, and publishes them as one.
+//! little or none of it, and would take longer to fetch it than the rest of the job takes. So a [round](super::rounds) asks
+//! each of those nodes for the result of its part, and names one that is to publish them as one.
 //!
-//! The node that asks has claimed the task and publishes as ever, so the chain alone decides what counts. Requests and
-//! results are hints: a part whose result does not come is run by the node that asked.
+//! That node claims the task and publishes as ever, so the chain alone decides what counts. The results of parts
+//! are hints: one that does not come it makes itself.
 //!
 //! That takes from the links. So unless a part is small, it is left for as long as somebody who has it
-//! [reports progress](super::reports): its holder, or a node that still runs the whole task. The node that asked
-//! reports while it waits.
+//! [reports progress](super::reports): its holder, or a node that still runs the whole task. The node that waits
+//! for them reports too.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
-use apiary_bucket::{Chain, Claim, Slot};
+use apiary_bucket::Watched;
 use bytes::Bytes;
-use futures::future::{OptionFuture, try_join_all};
-use futures::{FutureExt, StreamExt, stream};
+use futures::FutureExt;
+use futures::future::{join_all, try_join_all};
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Semaphore;
 
+use super::board::Board;
 use super::late::TIMINGS;
+use super::rounds::Deal;
 use super::reports::{Doing, time_to_fetch};
-use super::task::Output;
+use super::task::{Interest, Output};
 use super::view::{Pace, View};
-use super::worker::back_off;
 use super::{Assignment, Fault, TaskId};
 use crate::NodeId;
 
@@ -40,26 +43,22 @@ pub struct Part {
     pub node: Option<u64>,
 }
 
-#[derive(Serialize, Deserialize)]
-struct Request {
-    task: TaskId,
-    part: Part,
-}
-
-fn requests_to(view: &View, node: u64) -> Chain<Request> {
-    Chain::new(view.bucket.clone(), view.job.key().part_requests(view.job.nonce, node))
-}
-
 /// Does `whole` at the node of this `name`, which has taken it over. If it is small it is fetched, and its parts are asked
 /// for only if that is slow.
 pub(super) async fn take_over(
     view: &View,
+    board: &Board,
     name: NodeId,
     whole: Assignment,
 ) -> Result<Bytes, Fault> {
     let in_parts = async {
-        let holders = view.plan.parts(whole.task).await;
+        let (task, holders) = (whole.task, view.plan.parts(whole.task));
         holders.iter().flatten().find(|&&holder| holder != name.as_u64())?;
+        let summons = Deal::summons(task, Duration::ZERO, None);
+        let deal = Deal { to: Some(name), holders: holders.clone(), ..summons };
+        while view.rounds.find(|it| it.task == task && !it.holders.is_empty()).is_none() {
+            view.rounds.claim(view, board, vec![deal.clone()]).await;
+        }
         Some(run(view, name, whole.clone(), holders).await)
     };
     if !is_cheap(view, whole.task, 1) {
@@ -86,6 +85,8 @@ pub(super) async fn run(
     let _in_parts = view.reports.run_in_parts();
     // Each part that is fetched here may yet come from its node, so large ones are fetched one at a time.
     let fetching = &Semaphore::new(if is_cheap(view, task, count) { PARTS_AT_ONCE } else { 1 });
+    let is_asked = |it: &usize| holders[*it].is_some_and(|holder| holder != name.as_u64());
+    let missing = &Watched::new(BTreeSet::from_iter((0..holders.len()).filter(is_asked)));
     let results = holders.into_iter().enumerate().map(|(number, holder)| async move {
         let part = Part { number, node: holder };
         let here = || view.plan.run(Assignment::new(view, task, Some(part), inputs.clone()));
@@ -95,14 +96,16 @@ pub(super) async fn run(
         let in_the_end = async {
             until_worth_fetching(view, name, task, holder, count).await;
             let _turn = fetching.acquire().await;
+            trace!(view, "fallback {task}.{number} {}", holder.is_some());
             here().await
         };
-        let asked = holder.map(|holder| ask(view, holder, Request { task, part }));
-        tokio::select! {
+        let outcome = tokio::select! {
             biased;
-            Some(result) = OptionFuture::from(asked) => Ok(result),
+            result = result_of(view, task, number, missing), if holder.is_some() => Ok(result),
             outcome = in_the_end => outcome,
-        }
+        };
+        missing.change(|missing| missing.remove(&number));
+        outcome
     });
     view.plan.combine(&whole, &try_join_all(Vec::from_iter(results)).await?)
 }
@@ -139,70 +142,82 @@ async fn until_worth_fetching(
     }
 }
 
-/// Resolves only if `node` answers.
-async fn ask(view: &View, node: u64, request: Request) -> Bytes {
-    let (requests, env, mut slot) = (requests_to(view, node), view.bucket.env(), Slot::FIRST);
+/// Resolves only if some node makes the part of this `number`. All that are `missing` are needed, so the first is polled,
+/// and the rest are looked for when one has come.
+async fn result_of(
+    view: &View,
+    task: TaskId,
+    number: usize,
+    missing: &Watched<BTreeSet<usize>>,
+) -> Bytes {
+    let (env, key) = (view.bucket.env(), view.job.key().part(view.job.nonce, task, number));
+    let (asked, (shortest, longest)) = (env.now(), TIMINGS.poll_part_every);
+    let (mut sent, mut count) = (asked, missing.read(BTreeSet::len));
     loop {
-        match requests.claim(slot, &request).await {
-            Ok(Claim::Won) => break,
-            Err(error) if !error.is_damage() => back_off(env).await,
-            Ok(Claim::Lost(_)) | Err(_) => slot = slot.next(),
+        let is_first = missing.read(|missing| missing.first() == Some(&number));
+        let pause = if is_first { (env.since(asked) / 10).max(shortest) } else { longest };
+        let left = sent + pause.min(longest * 2).max(view.bucket.slow_poll()) - env.now();
+        if env.timeout(left, missing.until(|it| (it.len() != count).then_some(()))).await.is_some() {
+            // Let the other replies of that sweep come in.
+            env.sleep_until(sent + shortest).await;
         }
-    }
-    let (key, asked) =
-        (view.job.key().part(view.job.nonce, request.task, request.part.number), env.now());
-    env.sleep(TIMINGS.look_every.0).await;
-    loop {
-        let pause = TIMINGS.poll_part_every.max(env.since(asked) / TIMINGS.looks_per_age);
-        let next = env.now() + pause.min(TIMINGS.look_every.1).max(view.bucket.slow_poll());
+        (sent, count) = (env.now(), missing.read(BTreeSet::len));
         if let Ok(Some(Output { result, .. })) = view.bucket.get_hint(&key).await {
             return result;
         }
-        env.sleep_until(next).await;
     }
 }
 
-/// Does the parts that the node of this `name` is asked for, until this is dropped.
-pub(super) async fn serve<Never>(view: &View, name: NodeId) -> Never {
-    if view.plan.may_be_asked(name.as_u64()) {
-        let (requests, env) = (&requests_to(view, name.as_u64()), view.bucket.env());
-        let (started, (shortest, longest)) = (env.now(), TIMINGS.look_every);
-        env.sleep(TIMINGS.quiet_for).await;
-        let next = |mut slot: Slot| async move {
-            loop {
-                match requests.read(slot).await {
-                    Ok(Some(request)) => return Some((request, slot.next())),
-                    Err(error) if error.is_damage() => slot = slot.next(),
-                    Ok(None) | Err(_) => {}
-                }
-                let pause = (env.since(started) / TIMINGS.looks_per_age).clamp(shortest, longest);
-                env.sleep(pause.max(view.bucket.slow_poll())).await;
+/// One node's work on the parts of others' tasks.
+pub(super) struct Helper<'a> {
+    view: &'a View,
+    name: NodeId,
+    /// Everyone who needs a part reads the same result, so it is made once.
+    begun: Mutex<BTreeSet<(TaskId, usize)>>,
+    turns: Semaphore,
+}
+
+impl<'a> Helper<'a> {
+    pub(super) fn new(view: &'a View, name: NodeId) -> Helper<'a> {
+        Helper { view, name, begun: Mutex::default(), turns: Semaphore::new(PARTS_AT_ONCE) }
+    }
+
+    /// Does the parts that `deal` gives this node. The caller drops this if the task has ended.
+    pub(super) async fn help(&self, deal: &Deal) {
+        let is_ours = |&(number, holder): &(usize, &Option<u64>)| {
+            let is_holder = *holder == Some(self.name.as_u64()) && deal.to != Some(self.name);
+            (is_holder || deal.fetchers.contains(&(number, self.name)))
+                && self.begun.lock().insert((deal.task, number))
+        };
+        let parts = deal.holders.iter().enumerate().filter(is_ours);
+        let parts = parts.map(|(number, &node)| self.make(deal.task, Part { number, node }));
+        let parts = Vec::from_iter(parts);
+        if !parts.is_empty() {
+            // Many a task ends while its round is on the way.
+            let _ = tokio::join!(biased; self.view.look(deal.task, Interest::Ending), join_all(parts));
+        }
+    }
+
+    /// A fault is not reported, since the node that waits will run the part itself and meet it too, or not.
+    async fn make(&self, task: TaskId, part: Part) {
+        let (view, env) = (self.view, self.view.bucket.env());
+        let key = view.job.key().part(view.job.nonce, task, part.number);
+        if part.node != Some(self.name.as_u64()) {
+            env.sleep(TIMINGS.fetcher_waits).await;
+            let ending = view.look(task, Interest::Ending);
+            if tokio::join!(biased; view.bucket.has(&key), ending).0 == Ok(true) || view.state(task).ending.is_some() {
+                return;
             }
-        };
-        // Everyone who asks for a part reads the same result, so it is made once.
-        let mut begun = BTreeSet::new();
-        let answer_if_new = |request: Request| {
-            let is_new = begun.insert((request.task, request.part.number));
-            OptionFuture::from(is_new.then(|| answer(view, request))).map(drop)
-        };
-        stream::unfold(Slot::FIRST, next).for_each_concurrent(PARTS_AT_ONCE, answer_if_new).await;
-    }
-    std::future::pending().await
-}
-
-/// A fault is not reported, since the node that asked will run the part itself and meet it too, or not.
-async fn answer(view: &View, Request { task, part }: Request) {
-    let (job, env, _reported) = (&view.job, view.bucket.env(), view.reports.take_part_in_hand());
-    if task.stage < job.stages()
-        && let Some(inputs) = view.inputs(task, Pace::Eager).await
-        && let started = env.now()
-        && let Ok(result) = view.plan.run(Assignment::new(view, task, Some(part), inputs)).await
-    {
-        let took_ms = env.since(started).as_millis() as u64;
-        let (key, output) = (
-            job.key().part(job.nonce, task, part.number),
-            Output { result, took_ms, ..Output::default() },
-        );
-        view.bucket.put_hint(&key, &output).await.ok();
+        }
+        let _turn = self.turns.acquire().await;
+        let _reported = view.reports.take_part_in_hand();
+        if let Some(inputs) = view.inputs(task, Pace::Eager).await
+            && let started = env.now()
+            && let Ok(result) = view.plan.run(Assignment::new(view, task, Some(part), inputs)).await
+        {
+            let took_ms = env.since(started).as_millis() as u64;
+            trace!(view, "part {task}.{} made holder={} took {took_ms}", part.number, part.node == Some(self.name.as_u64()));
+            view.bucket.put_hint(&key, &Output { result, took_ms, ..Output::default() }).await.ok();
+        }
     }
 }

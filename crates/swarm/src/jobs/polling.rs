@@ -40,6 +40,9 @@ const MOST_GETS_PER_SECOND: f64 = 2_500.0;
 const BUSTLE_FADES_IN: Duration = Duration::from_secs(1);
 /// That count is too low at the start of a run of jobs, so they are also counted over this time.
 const SURGE_FADES_IN: Duration = Duration::from_millis(250);
+/// Hundreds go by this time instead, but for any changes at once beyond so many.
+const HABIT_FADES_IN: Duration = Duration::from_secs(10);
+const BURST: f64 = 3.0;
 
 /// When a node that is at its slowest polls next. Its `place`, between 0 and 1, spreads the swarm's polls
 /// as thinly as those of one that is awake.
@@ -80,6 +83,8 @@ pub(super) struct Changes {
     bustle: f64,
     /// The same over a shorter time.
     surge: f64,
+    /// And over a longer.
+    habit: f64,
 }
 
 impl Changes {
@@ -87,6 +92,8 @@ impl Changes {
         self.bustle = self.bustle(now) + count as f64 / BUSTLE_FADES_IN.as_secs_f64();
         self.surge = self.faded(self.surge, SURGE_FADES_IN, now)
             + count as f64 / SURGE_FADES_IN.as_secs_f64();
+        self.habit = self.faded(self.habit, HABIT_FADES_IN, now)
+            + count as f64 / HABIT_FADES_IN.as_secs_f64();
         self.latest.retain(|&(participant_set, at)| {
             participant_set > concerned && now - at < ASLEEP_AFTER
         });
@@ -122,9 +129,12 @@ impl Changes {
             return SLOWEST;
         };
         let awake = widest.size(roster) as u32;
-        // Hundreds poll so seldom that two changes in one poll would pass for a run.
-        let changes = if awake > MANY { self.bustle(now) } else { self.expected_rate(now) };
-        let polls_to_spare = MOST_GETS_PER_SECOND / f64::from(awake) - changes;
+        // Hundreds poll so seldom that a few changes together would pass for a run, and hold up the very jobs that they are.
+        let changes = match awake > MANY {
+            true => self.faded(self.habit, HABIT_FADES_IN, now).max(self.bustle(now) - super::late::knob("BURST", BURST)),
+            false => self.expected_rate(now),
+        };
+        let polls_to_spare = super::late::knob("MG", MOST_GETS_PER_SECOND) / f64::from(awake) - changes;
         let affordable = Duration::try_from_secs_f64(polls_to_spare.recip()).unwrap_or(SLOWEST);
         let fastest = FASTEST.max(POLL_PER_NODE * awake).max(affordable);
         let lull_per_poll = if awake > MANY { LULL_PER_POLL_OF_MANY } else { LULL_PER_POLL };

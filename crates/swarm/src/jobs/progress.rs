@@ -160,7 +160,11 @@ impl Progress {
 
 impl TaskProgress {
     fn of(view: &View, task: TaskId, job: JobState) -> TaskProgress {
-        let known = view.state(task);
+        let mut known = view.state(task);
+        // A claim that the job has made is an attempt only once the task can run.
+        if !view.has_begun(task) {
+            known.attempts.clear();
+        }
         let is_surplus = view.width(task.stage).is_some_and(|width| task.index >= width);
         let state = match &known.ending {
             Some(Ending::Output(_)) => TaskStatus::Done,

@@ -91,6 +91,8 @@ struct InHand {
     /// How many of its tasks are run in parts, and how many of those parts it is leaving to other nodes.
     tasks_in_parts: usize,
     awaited_parts: usize,
+    /// Whether anybody may read this node's reports.
+    is_watched: bool,
 }
 
 /// Adds one to a count of [`InHand`], until this is dropped.
@@ -164,8 +166,14 @@ impl Reports {
         Reported { reports: self, bytes, is_running: false }
     }
 
+    /// Until this is called, nobody stands by for this node's tasks, and it writes no report.
+    pub(super) fn note_watched(&self) {
+        self.in_hand.change(|it| it.is_watched = true);
+    }
+
     /// Has this node report while it does a part of another's task, whose size it does not know.
     pub(super) fn take_part_in_hand(&self) -> Counted<'_> {
+        self.note_watched();
         self.count(|it| &mut it.tasks)
     }
 
@@ -202,6 +210,7 @@ impl Reports {
                 let (mut since, mut pause, mut bytes_per_s) = (env.now(), FIRST_REPORT_AFTER, None);
                 loop {
                     env.sleep_until(since + pause).await;
+                    self.in_hand.until(|it| it.is_watched.then_some(())).await;
                     let Some(activity) = view.plan.activity().await else {
                         pause += REPORT_EVERY;
                         continue;

@@ -4,6 +4,7 @@
 //! claim(a), publish(a)                          the usual life
 //! claim(a), claim(b), publish(b)                b raced a straggler; a's publish is refused
 //! claim(a), fence(a), claim(b), publish(b)      a fell silent; so is its publish
+//! publish(a)                                    the job had claimed the task for a
 //! ```
 //!
 //! Each entry is the task's whole [`State`]: the one before it with one [`Change`] applied. A writer
@@ -178,6 +179,17 @@ pub(super) enum Refusal {
 }
 
 impl State {
+    /// With the attempt of the [`Cursor::claimant`], of which a fencer knows nothing.
+    fn claimed_for(mut self, claimant: Option<NodeId>) -> State {
+        if let Some(node) = claimant.filter(|_| self.attempts.is_empty()) {
+            let is_fenced = self.fenced.contains(&node);
+            let state = if is_fenced { AttemptState::Expired } else { AttemptState::Running };
+            let (known_as, reason, heard_ms, began_ms) = Default::default();
+            self.attempts.push(Attempt { node, known_as, state, reason, heard_ms, began_ms });
+        }
+        self
+    }
+
     pub(super) fn output(&self) -> Option<&Output> {
         match &self.ending {
             Some(Ending::Output(output)) => Some(output),
@@ -329,6 +341,8 @@ pub(super) struct Cursor {
     chain: Chain<State>,
     pub(super) next: Slot,
     pub(super) state: State,
+    /// The node for which the job itself has claimed the task. The first entry that has any attempt has that one.
+    claimant: Option<NodeId>,
 }
 
 /// What a reader of a task's chain needs to know.
@@ -339,22 +353,37 @@ pub(super) enum Interest {
 }
 
 impl Cursor {
-    pub(super) fn new(bucket: &Bucket, prefix: impl Into<String>) -> Cursor {
-        let chain = Chain::new(bucket.clone(), prefix);
-        Cursor { chain, next: Slot::FIRST, state: State::default() }
+    pub(super) fn new(
+        bucket: &Bucket,
+        prefix: impl Into<String>,
+        claimant: Option<NodeId>,
+    ) -> Cursor {
+        let (chain, state) = (Chain::new(bucket.clone(), prefix), State::default());
+        Cursor { chain, next: Slot::FIRST, state: state.claimed_for(claimant), claimant }
     }
 
-    /// Reads on to the head. An ending follows a claim, so it is never in the first slot and most
-    /// often in the second: starting there, one GET tells whether a task is done.
+    /// For the first attempt of the task's own `node`. If the job has claimed the task, and nothing is known to have happened
+    /// since, `claim` takes the place of that. It `needs_no_entry` if it is by the very node that the job names.
+    pub(super) fn begin(&mut self, node: NodeId, claim: &Change, needs_no_entry: bool) {
+        if self.next == Slot::FIRST {
+            let is_on_record = needs_no_entry && self.claimant == Some(node);
+            let claimed = State::default().after(node, claim).ok().filter(|_| is_on_record);
+            self.state = claimed.unwrap_or_default();
+        }
+    }
+
+    /// Reads on to the head. An ending follows a claim, so unless the job has made that, it is most
+    /// often in the second slot. Starting there, one GET tells whether a task is done.
     pub(super) async fn refresh(&mut self, interest: Interest) -> Result<()> {
-        let mut slot = self.next.max(Slot::FIRST.next());
+        let mut slot = self.next.max(Slot(u64::from(self.claimant.is_none())));
         while self.state.ending.is_none() {
             let Some(state) = self.chain.read(slot).await? else { break };
             slot = slot.next();
-            (self.next, self.state) = (slot, state);
+            (self.next, self.state) = (slot, state.claimed_for(self.claimant));
         }
         if self.next == Slot::FIRST
             && interest == Interest::Attempts
+            && self.claimant.is_none()
             && let Some(state) = self.chain.read(Slot::FIRST).await?
         {
             (self.next, self.state) = (Slot::FIRST.next(), state);
@@ -381,7 +410,7 @@ impl Cursor {
                     self.state = ours;
                     return Ok(Ok(()));
                 }
-                Claim::Lost(theirs) => self.state = theirs,
+                Claim::Lost(theirs) => self.state = theirs.claimed_for(self.claimant),
             }
         }
     }
@@ -393,7 +422,7 @@ pub(super) struct TaskCloser(pub(super) Bucket);
 #[async_trait]
 impl Closer for TaskCloser {
     async fn close(&self, node: NodeId, name: &str) -> Result<()> {
-        let mut cursor = Cursor::new(&self.0, name);
+        let mut cursor = Cursor::new(&self.0, name, None);
         let fence = async {
             cursor.refresh(Interest::Attempts).await?;
             // A fence is refused only where the node is shut out already.

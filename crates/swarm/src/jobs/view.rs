@@ -15,9 +15,10 @@ use futures::future::{BoxFuture, join_all};
 use parking_lot::Mutex;
 
 use super::job::{Job, Verdict};
-use super::late::Ended;
+use super::late::{Standing, TIMINGS};
 use super::manifest::Manifest;
 use super::reports::Reports;
+use super::rounds::Rounds;
 use super::task::{Cursor, Ending, Interest, State};
 use super::worker::back_off;
 use super::{AttemptState, Failure, Input, Plan, Results, TaskId};
@@ -68,6 +69,7 @@ pub(super) struct View {
     pub(super) plan: Arc<dyn Plan>,
     pub(super) bucket: Bucket,
     pub(super) reports: Reports,
+    pub(super) rounds: Rounds,
     /// How many wait for the job at this node just now.
     pub(super) clients: AtomicUsize,
     known: Watched<Known>,
@@ -103,18 +105,29 @@ struct Known {
     watched: BTreeSet<usize>,
     verdict: Option<Verdict>,
     has_client: bool,
+    /// Whether that is only because this node has taken the place of one that had.
+    is_deputy: bool,
 }
 
 impl View {
     pub(super) fn new(job: Job, plan: Arc<dyn Plan>, bucket: Bucket) -> View {
-        let (reports, clients, known, pollers) = Default::default();
-        let view = View { job, plan, bucket, reports, clients, known, pollers };
+        let (reports, rounds, clients, known, pollers) = Default::default();
+        let view = View { job, plan, bucket, reports, rounds, clients, known, pollers };
         view.known.change(|known| view.deduce(known));
         view
     }
 
     pub(super) fn note_client(&self) {
-        self.known.change(|known| known.has_client = true);
+        self.known.change(|known| (known.has_client, known.is_deputy) = (true, false));
+    }
+
+    /// Has this node do for the job all that a client's would.
+    pub(super) fn become_deputy(&self) {
+        self.known.change(|known| (known.has_client, known.is_deputy) = (true, !known.has_client));
+    }
+
+    pub(super) fn is_deputy(&self) -> bool {
+        self.known.read(|known| known.is_deputy)
     }
 
     /// Notes that this node stands by for a task of `stage`, and so needs to know its [usual time](View::usual_time).
@@ -139,7 +152,7 @@ impl View {
 
     pub(super) fn cursor(&self, task: TaskId) -> Cursor {
         let known = self.known.read(|known| known.cursors.get(&task).cloned());
-        known.unwrap_or_else(|| Cursor::new(&self.bucket, self.job.task_prefix(task)))
+        known.unwrap_or_else(|| self.job.cursor(&self.bucket, task))
     }
 
     pub(super) fn state(&self, task: TaskId) -> State {
@@ -161,20 +174,33 @@ impl View {
         self.known.until(|known| known.widths.get(&stage).copied()).await
     }
 
-    /// Those in `range` of the tasks of `stage` that are known to have their outputs.
-    pub(super) fn ended(&self, stage: usize, range: &Range<usize>) -> Vec<Ended> {
-        self.known.read(|known| {
-            let ended = |(task, &at)| {
-                let output = known.cursors.get(task)?.state.output()?;
-                Some(Ended { at, took: output.took(), waited_for_link: output.waited_for_link() })
-            };
-            known.learnt_of(stage, range).filter_map(ended).collect()
-        })
+    /// How the tasks in `range` of `stage` stand, by what this node has read of their chains.
+    pub(super) fn standings(&self, stage: usize, range: &Range<usize>) -> Vec<Standing> {
+        self.known.read(|known| known.standings(&self.job, stage, range))
     }
 
-    /// Waits, without polling, until there are so many.
-    pub(super) async fn until_ended(&self, stage: usize, range: &Range<usize>, count: usize) {
-        self.known.until(|known| known.learnt_of(stage, range).nth(count - 1).map(drop)).await;
+    /// Waits, without polling, until `condition` holds of those.
+    pub(super) async fn until_standings(
+        &self,
+        stage: usize,
+        range: &Range<usize>,
+        condition: impl Fn(&[Standing]) -> bool,
+    ) {
+        let holds = |known: &Known| condition(&known.standings(&self.job, stage, range));
+        self.known.until(|known| holds(known).then_some(())).await;
+    }
+
+    /// Whether anything is known to be in the chain of `task`, or it is needed and known to have its inputs.
+    pub(super) fn has_begun(&self, task: TaskId) -> bool {
+        self.known.read(|known| {
+            let is_there = |input: &Input| {
+                let range = known.widths.get(&input.stage()).map(|&it| input.range(task.index, it));
+                range.is_some_and(|range| known.results(input.stage(), range).is_some())
+            };
+            known.cursors.contains_key(&task)
+                || known.widths.get(&task.stage).is_some_and(|&width| task.index < width)
+                    && self.job.inputs[task.stage].iter().all(is_there)
+        })
     }
 
     /// Whether the job is answered or doomed, as far as this node knows.
@@ -193,7 +219,9 @@ impl View {
             outputs.map(|output| output.took()).collect()
         });
         times.sort();
-        times.get(times.len().saturating_sub(1) / 2).copied()
+        let told = || self.rounds.find(|it| it.task.stage == stage && it.usual_ms.is_some());
+        let told = || told().and_then(|(_, deal)| deal.usual_ms).map(Duration::from_millis);
+        times.get(times.len().saturating_sub(1) / 2).copied().or_else(told)
     }
 
     /// Waits, without polling, until some task of `stage` is known to be done.
@@ -392,6 +420,10 @@ impl View {
             let wait = Wait::new(stage, &range, pace);
             let poller = self.pollers.lock().entry(wait).or_default().clone();
             let _only_poller = poller.lock().await;
+            let is_group = self.job.relays_of_wide(stage).is_some_and(|(_, it)| it == input);
+            if is_group && pace == Pace::Eager {
+                return self.poll_group(stage, range.clone()).await;
+            }
             let manifest = self.manifest(stage).filter(|_| input == Input::Whole(stage));
             let Some(manifest) = manifest else {
                 return self.poll(stage, range.clone(), pace).await;
@@ -495,19 +527,52 @@ impl View {
         if self.has_client() { 1 } else { self.job.readers(stage).min(self.job.placement.nodes()) }
     }
 
-    /// Whether this node polls `range` as a relay's group, or for a client of a job that has no relays for `stage`.
-    fn judges(&self, stage: usize, range: &Range<usize>, pace: Pace) -> bool {
-        let is_reader = match self.job.is_relayed(stage) {
-            true => Some(range.len()) != self.width(stage),
-            false => self.has_client(),
-        };
+    /// Whether this node may have to tell which tasks of `stage` are late, from its own polls.
+    fn judges(&self, stage: usize, pace: Pace) -> bool {
         let owner = self.job.tasks(stage).next().and_then(|task| self.job.placement.owner(task));
         let has_parts = || owner.is_some_and(|owner| self.plan.may_be_asked(owner.as_u64()));
-        pace == Pace::Eager && is_reader && (self.job.is_relay(stage) || has_parts())
+        let is_judged = self.job.is_wide(stage) || has_parts();
+        pace == Pace::Eager && self.has_client() && is_judged && self.job.relays_of_wide(stage).is_none()
+    }
+
+    /// Polls as the relay of a wide stage, which must know of each task. Until there is news of any it takes samples.
+    async fn poll_group<Never>(&self, stage: usize, group: Range<usize>) -> Never {
+        let (env, started) = (self.bucket.env(), self.bucket.env().now());
+        let tasks = Vec::from_iter(group.clone().map(|index| TaskId { stage, index }));
+        let pause = |looks: usize| {
+            let waited = env.since(started);
+            let pause = (TIMINGS.pause_per_look * looks as u32).min(waited / TIMINGS.looks_per_age);
+            pause.max(Pace::Eager.pause(waited, 0)).max(self.bucket.slow_poll())
+        };
+        for sample in tasks.chunks(SAMPLE).cycle() {
+            let sent = env.now();
+            join_all(sample.iter().map(|&task| self.look(task, Interest::Ending))).await;
+            if self.known.read(|known| tasks.iter().any(|task| known.cursors.contains_key(task))) {
+                break;
+            }
+            env.sleep_until(sent + pause(SAMPLE * 2)).await;
+        }
+        let count_left = |all: &[Standing]| all.iter().filter(|it| !it.has_ended()).count();
+        let (pause, group) = (&pause, &group);
+        let follow = |&task: &TaskId| async move {
+            while self.known.read(|known| known.result(task).is_none()) {
+                let sent = env.now();
+                self.look(task, Interest::Ending).await.ok();
+                loop {
+                    let left = count_left(&self.standings(stage, group));
+                    let fewer = self.until_standings(stage, group, |all| count_left(all) < left);
+                    if env.timeout(sent + pause(left) - env.now(), fewer).await.is_none() {
+                        break;
+                    }
+                }
+            }
+        };
+        join_all(Vec::from_iter(tasks.iter().map(follow))).await;
+        std::future::pending().await
     }
 
     /// Goes round the tasks that are not known to be done, for ever. All of them are needed, so
-    /// while one is missing there is no hurry to learn about the rest, unless this node is to [race](super::race) the late.
+    /// while one is missing there is no hurry to learn about the rest, unless this node is to tell which are [late](super::late).
     async fn poll<Never>(&self, stage: usize, range: Range<usize>, pace: Pace) -> Never {
         let env = self.bucket.env();
         let (started, mut batch, mut next) = (env.now(), SAMPLE, range.start);
@@ -526,7 +591,7 @@ impl View {
             let is_done =
                 |state: &Result<State>| state.as_ref().is_ok_and(|s| s.output().is_some());
             let done = states.await.iter().filter(|it| is_done(it)).count();
-            if done > 0 && (done == missing.len() || self.judges(stage, &range, pace)) {
+            if done > 0 && (done == missing.len() || self.judges(stage, pace)) {
                 batch = SWEEP;
             } else {
                 batch = SAMPLE;
@@ -550,13 +615,26 @@ impl Known {
         self.cursors.range(TaskId { stage, index: 0 }..TaskId { stage: stage + 1, index: 0 })
     }
 
-    fn learnt_of(
-        &self,
-        stage: usize,
-        range: &Range<usize>,
-    ) -> impl Iterator<Item = (&TaskId, &Moment)> {
-        self.learnt_at
-            .range(TaskId { stage, index: range.start }..TaskId { stage, index: range.end })
+    fn standings(&self, job: &Job, stage: usize, range: &Range<usize>) -> Vec<Standing> {
+        let standing = |task| {
+            let Some(Cursor { state, .. }) = self.cursors.get(&task) else {
+                return Standing::WithOwner;
+            };
+            if let Some((output, &at)) = state.output().zip(self.learnt_at.get(&task)) {
+                let (took_ms, waited_for_link) = (output.took_ms, output.waited_for_link());
+                return Standing::Ended { at, took_ms, waited_for_link };
+            }
+            match &state.attempts[..] {
+                [] => Standing::WithOwner,
+                [only] if Some(only.name()) == job.placement.owner(task) => match only.state {
+                    AttemptState::Running => Standing::WithOwner,
+                    AttemptState::HandedBack => Standing::Refused,
+                    _ => Standing::Taken,
+                },
+                _ => Standing::Taken,
+            }
+        };
+        range.clone().map(|index| standing(TaskId { stage, index })).collect()
     }
 
     fn was_outrun(&self, node: NodeId, stage: usize) -> bool {

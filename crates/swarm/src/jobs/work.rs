@@ -16,14 +16,17 @@
 //! that one is overdue they all are, and each goes to another node. Likewise one that has finished nothing in
 //! a stage is hardly waited for in the next, or a single failure would spend the [budget](super::budget) in each.
 
+use std::collections::BTreeSet;
 use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use apiary_bucket::{Env, Moment, Watched};
+use apiary_bucket::{Env, Moment, Task, Watched};
 use futures::future::join_all;
 use futures::{FutureExt, StreamExt, stream};
+use parking_lot::Mutex;
+use tokio::sync::Semaphore;
 use tokio_util::sync::{CancellationToken, DropGuard};
 
 use super::attempt::{Means, PendingHold, Run};
@@ -34,7 +37,8 @@ use super::task::{Change, DEATHS_BEFORE_QUARANTINE, Interest, State};
 use super::task_permits::{Need, Request, TaskPermit};
 use super::view::{Pace, View};
 use super::worker::{Worker, back_off};
-use super::{AttemptState, Kind, Results, TaskId, parts, reports};
+use super::late::TIMINGS;
+use super::{AttemptState, Kind, Results, TaskId, reports};
 use crate::{NodeId, NodeState};
 
 /// How many tasks of a stage are looked after at once, of this node's own and of those it adopts.
@@ -97,11 +101,12 @@ pub(super) struct Work {
     pub(super) worker: Arc<Worker>,
     pub(super) view: Arc<View>,
     /// The id by which the job knows this node.
-    name: NodeId,
+    pub(super) name: NodeId,
     pub(super) started: Moment,
     /// How many of this node's own tasks are ready and waiting for a task permit.
     backlog: Watched<usize>,
     has_taken_over: AtomicBool,
+    pub(super) tallies: Mutex<Vec<Task<()>>>,
     dropped: CancellationToken,
     _on_drop: DropGuard,
 }
@@ -110,8 +115,8 @@ impl Work {
     pub(super) fn new(worker: Arc<Worker>, view: Arc<View>, name: NodeId) -> Work {
         let (started, dropped) = (worker.env().now(), CancellationToken::new());
         let _on_drop = dropped.clone().drop_guard();
-        let (backlog, has_taken_over) = Default::default();
-        Work { worker, view, name, started, backlog, has_taken_over, dropped, _on_drop }
+        let (backlog, has_taken_over, tallies) = Default::default();
+        Work { worker, view, name, started, backlog, has_taken_over, tallies, dropped, _on_drop }
     }
 
     pub(super) fn env(&self) -> &Env {
@@ -124,12 +129,12 @@ impl Work {
 
     pub(super) async fn run<Never>(&self) -> Never {
         let stages = join_all((0..self.view.job.stages()).map(|stage| self.work_on(stage)));
+        let work = async { tokio::join!(biased; stages, self.drive().boxed(), self.take_deals().boxed()) };
         tokio::select! {
             biased;
             () = self.worker.until_excused(&self.view) => {}
-            _ = stages => {}
+            _ = work => {}
             never = self.view.reports.write(&self.view, self.name) => never,
-            never = parts::serve(&self.view, self.name) => never,
         }
         std::future::pending().await
     }
@@ -151,19 +156,61 @@ impl Work {
         }
         let own = stream::iter(own).for_each_concurrent(OWN_AT_ONCE, |task| self.run_own(task));
         let named = join_all(named.into_iter().map(|(task, rank)| self.stand_by(task, rank)));
-        let others = stream::iter(others)
-            .for_each_concurrent(ADOPTED_AT_ONCE, |(lot, task)| self.adopt(task, lot));
+        let others = match job.is_wide(stage) {
+            true => self.adopt_the_summoned(stage).boxed(),
+            false => stream::iter(others)
+                .for_each_concurrent(ADOPTED_AT_ONCE, |(lot, task)| async move {
+                    self.await_adoption(lot).await;
+                    self.adopt(task).await;
+                })
+                .boxed(),
+        };
         let manifest = self.view.leave_manifest(stage);
-        let races = self.race_for_client(stage).boxed();
-        tokio::join!(biased; manifest.boxed(), own.boxed(), races, named.boxed(), others.boxed());
+        tokio::join!(biased; manifest.boxed(), own.boxed(), named.boxed(), others);
+    }
+
+    async fn adopt_the_summoned(&self, stage: usize) {
+        let (mut seen, turns) = (BTreeSet::new(), &Semaphore::new(ADOPTED_AT_ONCE));
+        let is_new = move |task: &TaskId| {
+            let is_unnamed = || self.view.job.placement.rank(*task, self.name).is_none();
+            std::future::ready(task.stage == stage && is_unnamed() && seen.insert(*task))
+        };
+        let adopt = |task| async move {
+            self.await_adoption(placement::hash(self.name.as_u64(), task)).await;
+            self.until_summoned(task).await;
+            let _turn = turns.acquire().await;
+            self.adopt(task).boxed().await;
+        };
+        let tasks = self.view.rounds.each().map(|(_, deal)| deal.task).filter(is_new);
+        tasks.for_each_concurrent(None, adopt).boxed().await;
+    }
+
+    /// Waits until the stand-bys of `task` are wanted. If that takes a round, says since when the task has had its inputs.
+    async fn until_summoned(&self, task: TaskId) -> Option<Moment> {
+        if !self.view.job.is_wide(task.stage) {
+            return None;
+        }
+        let (at, deal) = self.view.rounds.until_dealt(task).await;
+        let (if_dealt, otherwise) = TIMINGS.stand_bys_wait;
+        self.env().sleep_until(at + if deal.to.is_some() { if_dealt } else { otherwise }).await;
+        let is_relay = self.view.job.is_relay(task.stage);
+        (!is_relay).then(|| at.earlier_by(Duration::from_millis(deal.waited_ms)))
     }
 
     async fn run_own(&self, task: TaskId) {
-        let Some(inputs) = self.hasten_inputs(task).await else { return };
+        let hold = || PendingHold::new(&self.worker, &self.view, task);
+        // A whole job waits for such a relay, and it should not wait for a heartbeat.
+        let job = &self.view.job;
+        let early = (job.is_wide(task.stage) && job.is_relay(task.stage)).then(hold);
+        let Some(inputs) = self.gather(task).await else { return };
+        trace!(self.view, "begin {task}");
         // The hold on the task's chain is asked for before the wait for a task permit, so that one
         // heartbeat names all of this node's tasks.
-        let stake = PendingHold::new(&self.worker, &self.view, task);
+        let stake = early.unwrap_or_else(hold);
         let mut reported = self.view.reports.take_in_hand(&self.view, task);
+        if !self.view.job.is_wide(task.stage) {
+            self.view.reports.note_watched();
+        }
         self.backlog.change(|backlog| *backlog += 1);
         let task_permit = self.task_permit(task, Need::Due, false).await;
         self.backlog.change(|backlog| *backlog -= 1);
@@ -201,8 +248,7 @@ impl Work {
         }
     }
 
-    async fn adopt(&self, task: TaskId, lot: u64) {
-        self.await_adoption(lot).await;
+    async fn adopt(&self, task: TaskId) {
         if self.view.has_client() {
             return self.stand_by(task, NAMED).await;
         }
@@ -216,8 +262,12 @@ impl Work {
     /// Looks after `task` until it has ended. `rank` says how long to leave it to others.
     async fn stand_by(&self, task: TaskId, rank: usize) {
         let stand_by = async {
+            let ready = self.until_summoned(task).await;
+            if self.view.job.is_wide(task.stage) {
+                self.view.look(task, Interest::Ending).await.ok();
+            }
             let Some(inputs) = self.inputs_for_stand_by(task, rank).await else { return };
-            let ready = self.env().now();
+            let ready = ready.unwrap_or(self.env().now());
             self.view.note_watching(task.stage);
             if rank > 1 && self.needs_few_watchers(task.stage) {
                 tokio::select! {
@@ -490,7 +540,7 @@ impl Work {
     }
 
     /// By when every node has had the chance to see the job.
-    fn all_awake(&self) -> Moment {
+    pub(super) fn all_awake(&self) -> Moment {
         self.started + self.view.job.waking()
     }
 
@@ -568,6 +618,7 @@ impl Work {
         let stake = PendingHold::new(&self.worker, &self.view, task);
         let mut reported = self.view.reports.take_in_hand(&self.view, task);
         reported.begin(self.env().now());
+        self.view.reports.note_watched();
         self.attempt(task, seen, inputs, means, stake).await;
     }
 

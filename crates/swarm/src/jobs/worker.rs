@@ -150,7 +150,7 @@ impl Worker {
     /// with such a job for as long as it can, since it may be the last node that can run it.
     pub(super) async fn until_excused(&self, view: &View) {
         self.leaving.cancelled().await;
-        if view.has_client() {
+        if view.has_client() && !view.is_deputy() {
             std::future::pending().await
         }
     }
@@ -330,6 +330,9 @@ impl Worker {
         };
         // A client that comes late can post a job just after it has ended.
         let had_ended = async {
+            if view.job.has_wide_stage() {
+                view.until_client().await;
+            }
             if !matches!(view.job.outcome(self.bucket()).await, Ok(Some(_))) {
                 std::future::pending().await
             }

@@ -60,7 +60,9 @@ pub struct Holding {
 pub enum Urgency {
     /// Nobody waits for the lease to expire.
     Relaxed,
-    /// Others do, so heartbeats are fast and the lease is short.
+    /// Others would like to know, but go on meanwhile.
+    Moderate,
+    /// Others wait, so heartbeats are fast and the lease is short.
     Urgent,
 }
 

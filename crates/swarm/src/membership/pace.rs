@@ -19,6 +19,8 @@ const SHORTEST_WAIT_FOR_TURN: Duration = Duration::from_secs(10);
 pub(crate) const FASTEST_URGENT: Duration = Duration::from_secs(2);
 const SLOWEST_URGENT: Duration = Duration::from_secs(4);
 const URGENT_PER_NODE: Duration = Duration::from_millis(10);
+/// Most scans are over by then, so a board beats once for each.
+const MODERATE_PER_URGENT: u32 = 3;
 
 /// Whether so many `nodes` are within the swarm's allowance, however fast idle ones beat.
 pub(crate) fn is_small_swarm(nodes: usize) -> bool {
@@ -61,6 +63,7 @@ impl MemberConfig {
         let relaxed = self.heartbeat.unwrap_or(idle);
         match urgency {
             Urgency::Relaxed => relaxed,
+            Urgency::Moderate => relaxed.min(urgent * MODERATE_PER_URGENT),
             Urgency::Urgent => relaxed.min(urgent),
         }
     }

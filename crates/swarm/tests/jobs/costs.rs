@@ -194,7 +194,7 @@ impl Plan for Query {
         TILES as u64 * TILE_BYTES * u64::from(self.steps[task.stage] == Step::Scan)
     }
 
-    async fn parts(&self, task: TaskId) -> Vec<Option<u64>> {
+    fn parts(&self, task: TaskId) -> Vec<Option<u64>> {
         let tiles = (0..TILES).filter(|_| self.steps[task.stage] == Step::Scan);
         tiles.map(|tile| Some(self.board.scanners()[self.board.holder(task.index, tile)])).collect()
     }

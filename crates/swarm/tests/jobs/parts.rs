@@ -120,7 +120,7 @@ impl Plan for Scan {
         if task.stage == 0 { TILES as u64 * TILE_MB * MB } else { 0 }
     }
 
-    async fn parts(&self, task: TaskId) -> Vec<Option<u64>> {
+    fn parts(&self, task: TaskId) -> Vec<Option<u64>> {
         let tiles = (0..TILES).filter(|_| task.stage == 0 && self.0.has_parts);
         let holders = tiles.map(|tile| Some(self.0.ids()[self.0.holder(task.index, tile)]));
         BTreeSet::from_iter(holders).into_iter().collect()

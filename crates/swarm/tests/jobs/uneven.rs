@@ -184,7 +184,7 @@ impl Plan for Scan {
         TILES_PER_BOARD as u64 * TILE_BYTES * u64::from(task.stage == 0)
     }
 
-    async fn parts(&self, task: TaskId) -> Vec<Option<u64>> {
+    fn parts(&self, task: TaskId) -> Vec<Option<u64>> {
         let tiles = self.deal.tasks[task.index].1.iter().filter(|_| task.stage == 0);
         BTreeSet::from_iter(tiles.map(|tile| self.other_holder(task, tile))).into_iter().collect()
     }
@@ -467,4 +467,13 @@ async fn a_scan_with_no_work_takes_few_round_trips() {
     farm.tiles.retain(|tile| tile.holders.is_some());
     farm.ask("no work, after a lull", 1, 1).await;
     assert!(farm.ask("no work", 1, 6).await.wait() < 2.5);
+}
+
+#[tokio::test(start_paused = true)]
+async fn tune() {
+    let farm = Farm::start().await;
+    farm.ask("waking", 1, 1).await;
+    if std::env::var_os("NOEVEN").is_none() { farm.ask("even", 3, 4).await; }
+    farm.slow_down();
+    farm.ask("the first to meet slow boards", 3, 1).await;
 }

@@ -311,7 +311,7 @@ impl Plan for OpenPlan {
         self.staged.cached_bytes(task.stage, task.index)
     }
 
-    async fn parts(&self, task: TaskId) -> Vec<Option<u64>> {
+    fn parts(&self, task: TaskId) -> Vec<Option<u64>> {
         self.staged.parts((task.stage, task.index))
     }
 
