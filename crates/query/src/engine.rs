@@ -293,9 +293,13 @@ impl Engine {
                 // this query id, and makes `try_join!` drop the planning.
                 let unless_answered = async {
                     let long = long.filter(|it| !it.has_begun());
-                    let unspread = OptionFuture::from(long.map(LongQuery::look));
-                    let (earlier, unspread) =
-                        tokio::join!(self.earlier_query(request, rewrites), unspread);
+                    let (earlier, unspread) = match self.is_id_taken(request).await {
+                        Ok(true) => {
+                            let unspread = OptionFuture::from(long.map(LongQuery::look));
+                            tokio::join!(self.earlier(request, rewrites), unspread)
+                        }
+                        unused => (unused.map(|_| None), None),
+                    };
                     match earlier {
                         Ok(Some(first)) if rewrites.abandoned_jobs() == 0 => {
                             match ShortAnswer::of(&first).await {
@@ -536,20 +540,11 @@ impl Engine {
         Ok((catalog, permit.call(plan).await?))
     }
 
-    /// The job of a query's id. A query takes its id before it becomes a job, so one read tells that most ids have
-    /// neither a job nor a write. If the store has lost that record, the job is still found before any row leaves.
-    async fn earlier_query(
-        &self,
-        request: &Request,
-        rewrites: &Rewrites,
-    ) -> Result<Option<Handle>> {
+    /// Whether the id of `request` has been a query's that became a job, or lasted. Any other leaves nothing to look for.
+    async fn is_id_taken(&self, request: &Request) -> Result<bool> {
         self.swarm.iter().for_each(|swarm| swarm.jobs.anticipate());
-        match &request.query_id {
-            Some(id) if self.tables.check_id_for_query(id).await? => {
-                self.earlier(request, rewrites).await
-            }
-            _ => Ok(None),
-        }
+        let Some(id) = &request.query_id else { return Ok(false) };
+        Ok(self.tables.check_id_for_query(id).await?)
     }
 
     pub(crate) async fn earlier(

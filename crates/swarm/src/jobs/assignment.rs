@@ -35,7 +35,7 @@ fn inline_bytes(view: &View, stage: usize) -> usize {
     let is_relayed = readers == 0 && view.job.is_read(stage);
     let of_stage = if view.job.relays_of_wide(stage).is_some() && !view.is_read_whole(stage) {
         INLINE_BYTES_OF_A_WIDE_STAGE
-    } else if is_relayed && !view.job.is_wide(stage) {
+    } else if is_relayed {
         INLINE_BYTES_FOR_MANY / USUAL_READERS
     } else if readers <= USUAL_READERS || view.plan.ends_if_small(stage) {
         INLINE_BYTES_OF_A_STAGE

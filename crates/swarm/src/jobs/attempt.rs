@@ -20,6 +20,7 @@ use futures::FutureExt;
 use futures::future::Shared;
 use tokio_util::sync::CancellationToken;
 
+use super::rounds::Deal;
 use super::task::{
     Change, Cursor, DEATHS_BEFORE_QUARANTINE, Ending, FAULTS_THAT_AGREE, Interest, Output, Refusal,
     State,
@@ -45,11 +46,12 @@ pub(super) struct PendingHold {
 }
 
 impl PendingHold {
-    pub(super) fn new(worker: &Worker, view: &View, task: TaskId) -> PendingHold {
+    /// Hundreds of boards make the attempts that are usual in a wide stage, and no round waits for their leases.
+    pub(super) fn new(worker: &Worker, view: &View, task: TaskId, is_usual: bool) -> PendingHold {
         let holding = view.job.holding(task);
         let lease = worker.member.lease();
         let holder = lease.clone();
-        let urgency = if view.job.is_wide(task.stage) { Urgency::Moderate } else { Urgency::Urgent };
+        let urgency = if is_usual && view.job.is_wide(task.stage) { Urgency::Moderate } else { Urgency::Urgent };
         let hold = async move { holder.hold(holding, urgency).await.map(Arc::new) };
         PendingHold { lease, hold: worker.env().spawn(hold).shared() }
     }
@@ -65,8 +67,8 @@ impl PendingHold {
 pub(super) enum Means {
     /// On this node, unless it has taken the task over and finds help.
     Whole(TaskPermit),
-    /// By the holders of these parts. That takes little of this node.
-    Parts(Vec<Option<u64>>),
+    /// Out of the parts that this deals. That takes little of this node.
+    Parts(Arc<Deal>),
 }
 
 pub(super) struct Run {
@@ -154,9 +156,7 @@ impl Run {
         let owner = self.view.job.placement.owner(task);
         let run = match means {
             _ if is_suspect => self.view.plan.run_in_quarantine(assignment),
-            Means::Parts(holders) => {
-                parts::run(&self.view, self.name, assignment, holders.clone()).boxed()
-            }
+            Means::Parts(deal) => parts::run(&self.view, self.name, assignment, deal).boxed(),
             Means::Whole(_) if claimed.attempts.len() > 1 || owner != Some(self.name) => {
                 parts::take_over(&self.view, &self.worker.board, self.name, assignment).boxed()
             }

@@ -218,7 +218,7 @@ impl Board {
     pub(super) async fn rouse_swarm(&self) -> Result<()> {
         let on_call = ParticipantSet::on_call(&self.member.roster(), self.member.build());
         let _writing = self.writing.lock().await;
-        if !self.is_hinted() || self.poll_interval(on_call) < WORTH_ROUSING {
+        if self.poll_interval(on_call) < WORTH_ROUSING {
             return Ok(());
         }
         if !self.is_nearly_current() {

@@ -5,16 +5,18 @@
 //! [wide](super::job::Job::is_wide) stage nobody else looks after the tasks unasked. So there the driver says that it is
 //! alive, and if it stops, another node becomes its *deputy*.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
+use std::sync::Arc;
 use std::time::Duration;
 
 use apiary_bucket::Moment;
 use futures::future::{BoxFuture, join_all};
 use futures::{FutureExt, StreamExt};
+use parking_lot::Mutex;
 
 use super::attempt::Means;
-use super::late::{Action, Scene, Seen, SeenRelay, Standing, TIMINGS};
+use super::late::{Action, By, Scene, Seen, SeenRelay, Standing, TIMINGS};
 use super::parts::Helper;
 use super::rounds::{Deal, Dealt};
 use super::tally::Tally;
@@ -23,7 +25,7 @@ use super::task_permits::Need;
 use super::view::Pace;
 use super::work::Work;
 use super::{Kind, Results, TaskId};
-use crate::NodeState;
+use crate::{NodeId, NodeState};
 
 /// What the driver has heard of one relay.
 struct Watch {
@@ -43,7 +45,8 @@ impl Work {
         if job.kind != Kind::Query {
             return;
         }
-        let stages = || join_all((0..job.stages()).map(|stage| self.drive_stage(stage)));
+        let outrun = &Mutex::default();
+        let stages = || join_all((0..job.stages()).map(|stage| self.drive_stage(stage, outrun)));
         if !job.has_wide_stage() {
             view.until_client().await;
             stages().await;
@@ -87,7 +90,8 @@ impl Work {
         }
     }
 
-    async fn drive_stage(&self, stage: usize) {
+    /// `outrun` is kept by stage, for the later ones.
+    async fn drive_stage(&self, stage: usize, outrun: &Mutex<BTreeSet<(usize, NodeId)>>) {
         let (view, env, job) = (&self.view, self.env(), &self.view.job);
         let (first, relays) = (TaskId { stage, index: 0 }, job.relays_of_wide(stage));
         let owner = job.tasks(stage).next().and_then(|task| job.placement.owner(task));
@@ -108,6 +112,7 @@ impl Work {
                 watches.push(Watch { relay, group, tally: None, told, looked: None });
             }
         }
+        let mut refused_since = None;
         env.sleep_until(ready + TIMINGS.least_age / 2).await;
         loop {
             let tick = env.now() + TIMINGS.tick.max(view.bucket.slow_poll());
@@ -116,7 +121,13 @@ impl Work {
             env.timeout((view.bucket.round_trip() * 4).max(tick - env.now()), reads).await;
             let action = {
                 let parts = |task| (view.plan.parts(task), view.plan.cached_bytes(task));
-                let scene = self.scene((stage, width), &watches, ready, &parts);
+                let mut scene = self.scene((stage, width), &watches, ready, &parts);
+                if scene.tasks.iter().any(|it| it.standing == Standing::Refused) {
+ scene.refused_since = Some(*refused_since.get_or_insert(env.now()));
+ }
+                let was_lost = |it: &&Seen| matches!(it.standing, Standing::Ended { by: By::Another, .. });
+                outrun.lock().extend(scene.tasks.iter().filter(was_lost).map(|it| (stage, it.owner)));
+                scene.outrun = outrun.lock().iter().filter(|it| it.0 < stage).map(|it| it.1).collect();
                 let mut all = scene.tasks.iter().chain(scene.relays.iter().map(|it| &it.seen));
                 if all.all(|it| it.standing.has_ended()) {
                     return;
@@ -138,7 +149,7 @@ impl Work {
                     }
                 }
                 Action::Deal(deals) => {
-                    trace!(view, "DEAL {} to={} relays={} fetchers={}", deals.len(), deals.iter().filter(|it| it.to.is_some()).count(), deals.iter().filter(|it| it.task.stage != stage).count(), deals.iter().map(|it| it.fetchers.len()).sum::<usize>());
+                    trace!(view, "DEAL {} to={} relays={} fetchers={}", deals.len(), deals.iter().filter(|it| it.to.is_some()).count(), deals.iter().filter(|it| it.task.stage != stage).count(), deals.iter().map(|it| it.beside.len() + it.instead.len()).sum::<usize>());
                     tracing::debug!(job = job.id(), stage, tasks = deals.len(), "dealing a round");
                     view.rounds.claim(view, &self.worker.board, deals).await;
                 }
@@ -176,6 +187,7 @@ impl Work {
         for (at, deal) in view.rounds.deals() {
             deals.entry(deal.task).or_default().push((at, deal.to));
         }
+        let dealt = BTreeSet::from_iter(deals.keys().copied());
         let mut seen = |task, standing| {
             let owner = view.job.placement.owner(task).unwrap_or(self.name);
             let (node, count) = (roster.node(owner), sites.len());
@@ -191,11 +203,13 @@ impl Work {
         let mut relays = Vec::new();
         for Watch { relay, group, tally, told, looked } in watches {
             let standing = view.standings(relay.stage, &(relay.index..relay.index + 1))[0];
-            for (read, &told) in standings[group.clone()].iter_mut().zip(told) {
+            // A relay may end before its last tally is read. The tasks that were dealt have then most likely lost.
+            for ((read, &told), index) in standings[group.clone()].iter_mut().zip(told).zip(group.clone()) {
+                let by = if dealt.contains(&TaskId { stage, index }) { By::Another } else { By::Owner };
                 *read = match *read {
                     _ if told.has_ended() => told,
                     read if read.has_ended() => read,
-                    _ if standing.has_ended() => standing,
+                    _ if let Standing::Ended { at, took_ms, .. } = standing => Standing::Ended { at, took_ms, by },
                     Standing::WithOwner => told,
                     read => read,
                 };
@@ -209,7 +223,9 @@ impl Work {
             tasks: tasks.collect(),
             relays,
             driver: self.name,
+            outrun: BTreeSet::new(),
             ready,
+            refused_since: None,
             awake: (self.started + TIMINGS.least_age).max(self.all_awake()),
             is_crowded: self.worker.board.was_crowded(Duration::ZERO),
             round_trip: view.bucket.round_trip(),
@@ -258,7 +274,7 @@ impl Work {
     }
 
     /// Makes the attempt of `deal`, if that falls to this node.
-    async fn take(&self, deal: &Deal) {
+    async fn take(&self, deal: &Arc<Deal>) {
         let (view, task) = (&self.view, deal.task);
         if deal.to != Some(self.name) {
             return;
@@ -276,7 +292,7 @@ impl Work {
         }
         let means = match deal.holders.is_empty() {
             true => Means::Whole(self.task_permit(task, Need::Due, false).await),
-            false => Means::Parts(deal.holders.clone()),
+            false => Means::Parts(deal.clone()),
         };
         let attempt = self.attempt_now(task, state.attempts.len(), inputs, means);
         tokio::join!(biased; attempt, self.check_owner(task));

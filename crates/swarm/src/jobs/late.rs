@@ -2,12 +2,14 @@
 //!
 //! A task is *late* by comparison with the others of its stage. When three quarters of them have ended, or half, the
 //! rest get a part of the time that those took. So a swarm that is merely busy, or a store that is slow, makes nothing
-//! late, and at most half of the tasks are ever run twice. What the late node says of its progress plays no part.
+//! late, and at most half of the tasks are ever run twice. A site that lags as a whole is late sooner, since sheds fail
+//! together, and a node that lost its task in an earlier stage is late from the start. What the late node says of its progress plays no part.
 //!
 //! | what is wrong | the next [round](super::rounds) |
 //! | --- | --- |
 //! | a task of tiles is late, or its node has refused it | deals its parts to their other holders, and the whole to its reader |
 //! | such a holder is late too | names a node that has finished to fetch the part, as far as links allow |
+//! | such a holder has refused its own task | names a node at the least busy site to fetch the part instead |
 //! | a relay is silent, or on a late node | deals it, and so its group, to a node that has finished |
 //! | anything else is late, or none of that has helped | summons the task's [stand-bys](super::work) |
 
@@ -27,8 +29,9 @@ use crate::NodeId;
 pub(super) struct Timings {
     /// Once this part of a stage has ended, the rest get this many times as long again.
     marks: [(f64, f64); 3],
-    /// And this many round trips.
-    margin_round_trips: u32,
+    /// A site of so many tasks is late as a whole if half of the stage has ended, and it lags by this factor.
+    fewest_tasks_of_site: usize,
+    site_lags_by: usize,
     /// Nothing is late before a job is this old.
     pub(super) least_age: Duration,
     /// Each round costs every node of the job two GETs.
@@ -38,6 +41,8 @@ pub(super) struct Timings {
     most_substitutes: usize,
     /// What one round may have each site fetch, only because the holders are slow.
     fetched_bytes_per_site: u64,
+    /// Unless one node in so many is late, most of those are about to end, and nothing is fetched.
+    worth_fetching_one_in: usize,
     /// A relay's first tally is due by then. Later ones follow news, with pauses in this range.
     pub(super) first_tally: Duration,
     pub(super) tally_every: (Duration, Duration),
@@ -47,8 +52,6 @@ pub(super) struct Timings {
     pub(super) pause_per_look: Duration,
     /// But it looks at least so many times in the time that it has waited.
     pub(super) looks_per_age: u32,
-    /// A node that is to fetch a part leaves it to its holder for this long.
-    pub(super) fetcher_waits: Duration,
     /// How long summoned stand-bys leave a task to a node that it was dealt to, and otherwise to its owner's first report.
     pub(super) stand_bys_wait: (Duration, Duration),
     /// How often the driver says that it is there, and how often each node in turn checks that.
@@ -65,18 +68,19 @@ pub(super) struct Timings {
 pub(super) fn knob(name: &str, usual: f64) -> f64 { std::env::var(name).map_or(usual, |it| it.parse().unwrap()) }
 pub(super) static TIMINGS: std::sync::LazyLock<Timings> = std::sync::LazyLock::new(|| Timings {
     marks: [(knob("M0", 0.9), knob("A0", 0.3)), (0.75, knob("A1", 0.3)), (0.5, 1.2)],
-    margin_round_trips: 0,
+    fewest_tasks_of_site: knob("FT", 12.0) as usize,
+    site_lags_by: 5,
     least_age: Duration::from_millis(1_500),
     between_rounds: Duration::from_secs_f64(knob("BR", 1.0)),
     relay_margin: Duration::from_secs_f64(knob("RM", 0.8)),
     most_substitutes: 2,
-    fetched_bytes_per_site: knob("FB", 12e6) as u64,
+    fetched_bytes_per_site: knob("FB", 6e6) as u64,
+    worth_fetching_one_in: 14,
     first_tally: Duration::from_secs(4),
-    tally_every: (Duration::from_secs_f64(knob("TE", 0.5)), Duration::from_millis(1_500)),
+    tally_every: (Duration::from_secs_f64(knob("TE", 0.7)), Duration::from_millis(1_500)),
     tick: Duration::from_millis(250),
-    pause_per_look: Duration::from_secs_f64(knob("PPL", 0.06)),
-    looks_per_age: knob("LPA", 4.0) as u32,
-    fetcher_waits: Duration::from_secs_f64(knob("FW", 0.7)),
+    pause_per_look: Duration::from_secs_f64(knob("PPL", 0.1)),
+    looks_per_age: knob("LPA", 3.0) as u32,
     stand_bys_wait: (Duration::from_secs(4), Duration::from_millis(1_500)),
     driver_says_every: Duration::from_secs(2),
     time_per_deputy: Duration::from_millis(250),
@@ -98,9 +102,18 @@ pub(super) enum Standing<At = Moment> {
         /// When its reader learnt of that.
         at: At,
         took_ms: u64,
-        /// Whether it spent most of its time fetching or sending.
-        waited_for_link: bool,
+        by: By,
     },
+}
+
+/// Who has done a task.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub(super) enum By {
+    Owner,
+    /// The same, but it spent most of the time fetching or sending.
+    OwnersLink,
+    Another,
 }
 
 impl<At: Copy> Standing<At> {
@@ -114,8 +127,8 @@ impl<At: Copy> Standing<At> {
             Standing::WithOwner => Standing::WithOwner,
             Standing::Refused => Standing::Refused,
             Standing::Taken => Standing::Taken,
-            Standing::Ended { at, took_ms, waited_for_link } => {
-                Standing::Ended { at: time(at), took_ms, waited_for_link }
+            Standing::Ended { at, took_ms, by } => {
+                Standing::Ended { at: time(at), took_ms, by }
             }
         }
     }
@@ -150,10 +163,14 @@ pub(super) struct Scene<'a> {
     /// If the stage is [wide](super::job::Job::is_wide). Otherwise the driver reads its tasks, and their stand-bys need no summons.
     pub(super) relays: Vec<SeenRelay>,
     pub(super) driver: NodeId,
+    /// The nodes whose tasks in earlier stages were done by others.
+    pub(super) outrun: BTreeSet<NodeId>,
     /// When the stage had its inputs.
     pub(super) ready: Moment,
     /// Nothing is late before this, since its node may not have heard of it.
     pub(super) awake: Moment,
+    /// When the driver first heard that a task was refused.
+    pub(super) refused_since: Option<Moment>,
     /// In a crowd, tasks wait their turn at some nodes and not at others, and no holder has time to spare.
     pub(super) is_crowded: bool,
     pub(super) round_trip: Duration,
@@ -169,11 +186,11 @@ pub(super) enum Action {
     Deal(Vec<Deal>),
 }
 
-/// When, after how long, and whether the link set the pace.
-fn endings<'a>(tasks: impl IntoIterator<Item = &'a Seen>) -> Vec<(Moment, Duration, bool)> {
+/// When, after how long, and by whom.
+fn endings<'a>(tasks: impl IntoIterator<Item = &'a Seen>) -> Vec<(Moment, Duration, By)> {
     let ending = |it: &Seen| match it.standing {
-        Standing::Ended { at, took_ms, waited_for_link } => {
-            Some((at, Duration::from_millis(took_ms), waited_for_link))
+        Standing::Ended { at, took_ms, by } => {
+            Some((at, Duration::from_millis(took_ms), by))
         }
         _ => None,
     };
@@ -194,26 +211,25 @@ impl Seen {
     fn dealt_to(&self) -> impl Iterator<Item = NodeId> {
         self.deals.iter().filter_map(|&(_, to)| to)
     }
-
-    /// In case a round was lost, or all who stood by have died.
-    fn needs_summons(&self, now: Moment) -> bool {
-        self.last_dealt().is_none_or(|at| now - at >= FOR_LATER_HOLDER)
-    }
 }
 
 impl Timings {
     pub(super) fn next(&self, scene: &Scene, now: Moment) -> Action {
         let all = || scene.tasks.iter().chain(scene.relays.iter().map(|it| &it.seen));
-        if all().filter_map(Seen::last_dealt).any(|at| now - at < self.between_rounds) {
+        let since_round = all().filter_map(Seen::last_dealt).max().map(|at| now - at);
+        if since_round.is_some_and(|it| it < self.between_rounds) {
+            return Action::Wait;
+        }
+        // A round may have been lost.
+        let is_stuck = since_round >= Some(FOR_LATER_HOLDER);
+        // Where many cards stall, the holders of a task's parts are about to say so too.
+        let refused = scene.tasks.iter().filter(|it| it.standing == Standing::Refused);
+        let refused = BTreeSet::from_iter(refused.map(|it| it.owner));
+        if refused.len() > 1 && scene.refused_since.is_some_and(|at| now - at < self.between_rounds) {
             return Action::Wait;
         }
         let is_late = self.late_at(scene).is_some_and(|at| at <= now);
-        // Where links set the pace, a second run takes from the first.
-        let ended = endings(&scene.tasks);
-        let is_for_links = ended.iter().filter(|(.., link)| *link).count() * 2 > ended.len();
-        let may_race = is_late && !is_for_links && !scene.is_crowded;
-        let is_slow = |it: &&Seen| may_race && it.standing == Standing::WithOwner;
-        let slow = BTreeSet::from_iter(scene.tasks.iter().filter(is_slow).map(|it| it.owner));
+        let slow = self.to_race(scene, is_late, now);
 
         let relays = scene.relays.iter().enumerate().filter(|it| !it.1.seen.standing.has_ended());
         let (silent, heard): (Vec<_>, Vec<_>) =
@@ -224,7 +240,7 @@ impl Timings {
             return Action::Look(unseen);
         }
 
-        let (mut deals, mut helpers) = (Vec::new(), Helpers::of(scene));
+        let (mut deals, mut helpers) = (Vec::new(), Helpers::of(scene, &slow, is_late));
         let waited = now - scene.ready;
         let mut substitutes = BTreeMap::new();
         let on_slow = heard.into_iter().filter(|(_, SeenRelay { seen, .. })| {
@@ -238,13 +254,14 @@ impl Timings {
 
         let is_overdue = is_late || waited >= FOR_FIRST_HOLDER;
         let usual = usual_time(&scene.tasks);
+        let are_many_slow = slow.len() * self.worth_fetching_one_in >= scene.tasks.len();
         for seen in scene.tasks.iter().filter(|it| !it.standing.has_ended()) {
             let relay = scene.relays.iter().position(|it| it.group.contains(&seen.task.index));
             let substitute = relay.and_then(|number| substitutes.get(&number).copied());
             let wants_race = match seen.standing {
                 _ if seen.dealt_to().next().is_some() => substitute.is_some(),
                 Standing::Refused => true,
-                standing => may_race && standing == Standing::WithOwner,
+                standing => standing == Standing::WithOwner && slow.contains(&seen.owner),
             };
             let parts = wants_race.then(|| (scene.parts)(seen.task));
             let summons = Deal::summons(seen.task, waited, usual);
@@ -253,24 +270,52 @@ impl Timings {
                     let relay = &scene.relays[number].seen;
                     relay.dealt_to().last().unwrap_or(relay.owner)
                 });
-                let bytes = bytes / holders.len() as u64;
-                let is_at_slow = |(_, holder): &(usize, &Option<u64>)| {
-                    holder.is_some_and(|it| slow.contains(&NodeId::from_u64(it)))
-                };
-                let fetcher = |(number, _)| {
-                    Some((number, helpers.to_fetch(bytes, self.fetched_bytes_per_site)?))
-                };
-                let fetchers = holders.iter().enumerate().filter(is_at_slow).filter_map(fetcher);
-                let (to, fetchers) = (Some(substitute.unwrap_or(reader)), fetchers.collect());
-                deals.push(Deal { to, holders, fetchers, ..summons });
+                let (mut deal, bytes) = (summons, bytes / holders.len() as u64);
+                for (number, holder) in holders.iter().enumerate() {
+                    let (fetchers, most) = match holder.map(NodeId::from_u64) {
+                        Some(it) if refused.contains(&it) => (&mut deal.instead, u64::MAX),
+                        Some(it) if slow.contains(&it) && are_many_slow => {
+                            (&mut deal.beside, self.fetched_bytes_per_site)
+                        }
+                        _ => continue,
+                    };
+                    fetchers.extend(helpers.to_fetch(bytes, most).map(|node| (number, node)));
+                }
+                deals.push(Deal { to: Some(substitute.unwrap_or(reader)), holders, ..deal });
             } else if relay.is_some()
                 && (is_overdue || seen.standing != Standing::WithOwner)
-                && seen.needs_summons(now)
+                && (seen.deals.is_empty() || is_stuck)
             {
                 deals.push(summons);
             }
         }
         if deals.is_empty() { Action::Wait } else { Action::Deal(deals) }
+    }
+
+    /// The nodes whose tasks are worth running twice.
+    fn to_race(&self, scene: &Scene, is_late: bool, now: Moment) -> BTreeSet<NodeId> {
+        let ended = endings(&scene.tasks);
+        // Where links set the pace, a second run takes from the first.
+        let is_for_links = ended.iter().filter(|it| it.2 == By::OwnersLink).count() * 2 > ended.len();
+        if is_for_links || scene.is_crowded || now < scene.awake {
+            return BTreeSet::new();
+        }
+        let mut sites = BTreeMap::<usize, (usize, usize)>::new();
+        for seen in &scene.tasks {
+            let (tasks, ended) = sites.entry(seen.site).or_default();
+            (*tasks, *ended) = (*tasks + 1, *ended + usize::from(seen.standing.has_ended()));
+        }
+        let is_site_late = |site| {
+            let ((tasks, ended_there), all) = (sites[&site], scene.tasks.len());
+            tasks >= self.fewest_tasks_of_site
+                && ended.len() * 2 >= all
+                && ended_there * all * self.site_lags_by <= ended.len() * tasks
+        };
+        let is_slow = |it: &&Seen| {
+            it.standing == Standing::WithOwner
+                && (is_late || is_site_late(it.site) || scene.outrun.contains(&it.owner))
+        };
+        scene.tasks.iter().filter(is_slow).map(|it| it.owner).collect()
     }
 
     /// When the tasks that have not ended are late, as far as can be told yet.
@@ -283,7 +328,7 @@ impl Timings {
             Some(reached + (reached - began).mul_f64(times_again))
         };
         let due = self.marks.iter().filter_map(after_mark).min()?;
-        Some((due + scene.round_trip * self.margin_round_trips).max(scene.awake))
+        Some(due.max(scene.awake))
     }
 
     /// Whether `relay` should have written a tally by `now`, or have ended.
@@ -294,7 +339,7 @@ impl Timings {
         let usual = usual_time(scene.relays.iter().map(|it| &it.seen)).filter(|_| !scene.is_crowded);
         let wait = usual.map_or(FOR_FIRST_HOLDER, |usual| usual * 2 + margin);
         match seen.last_dealt() {
-            _ if seen.dealt_to().count() >= self.most_substitutes => seen.needs_summons(now),
+            Some(at) if seen.dealt_to().count() >= self.most_substitutes => now - at >= FOR_LATER_HOLDER,
             Some(at) if now - at < margin * 2 => false,
             None if seen.standing == Standing::Refused => true,
             _ => match (complete, relay.tally_due) {
@@ -306,35 +351,41 @@ impl Timings {
     }
 }
 
-/// The nodes that have finished their own tasks, and what one round has given them.
+/// The nodes that can be given more, and what one round has given them.
 struct Helpers {
-    /// With their sites, the quickest first.
-    idle: Vec<(NodeId, usize)>,
+    /// With their sites. Those that have nothing else to do come first, and of those the quickest.
+    nodes: Vec<(NodeId, usize)>,
     fetched_bytes: BTreeMap<usize, u64>,
     driver: NodeId,
 }
 
 impl Helpers {
-    fn of(scene: &Scene) -> Helpers {
-        let busy = scene.tasks.iter().filter(|it| !it.standing.has_ended() || !it.deals.is_empty());
+    fn of(scene: &Scene, slow: &BTreeSet<NodeId>, is_late: bool) -> Helpers {
+        let is_suspect = |it: &&Seen| match it.standing {
+            Standing::WithOwner => slow.contains(&it.owner) || is_late,
+            Standing::Refused | Standing::Taken => true,
+            Standing::Ended { .. } => !it.deals.is_empty(),
+        };
         let relays = scene.relays.iter().flat_map(|it| it.seen.dealt_to().chain([it.seen.owner]));
-        let busy = BTreeSet::from_iter(busy.map(|it| it.owner).chain(relays));
-        let mut idle = Vec::from_iter(scene.tasks.iter().filter(|it| !busy.contains(&it.owner)));
-        idle.sort_by_key(|it| endings([*it]));
-        let idle = idle.into_iter().map(|it| (it.owner, it.site)).collect();
-        Helpers { idle, fetched_bytes: BTreeMap::new(), driver: scene.driver }
+        let relays = BTreeSet::from_iter(relays);
+        let unfit = BTreeSet::from_iter(scene.tasks.iter().filter(is_suspect).map(|it| it.owner));
+        let mut fit = Vec::from_iter(scene.tasks.iter().filter(|it| !unfit.contains(&it.owner)));
+        fit.sort_by_key(|it| (relays.contains(&it.owner), !it.standing.has_ended(), endings([*it])));
+        let nodes = fit.into_iter().map(|it| (it.owner, it.site)).collect();
+        Helpers { nodes, fetched_bytes: BTreeMap::new(), driver: scene.driver }
     }
 
     fn for_relay(&mut self) -> NodeId {
         self.to_fetch(1, u64::MAX).unwrap_or(self.driver)
     }
 
-    /// One at the site that has been given least to fetch, unless that would then be over the `most`.
+    /// The next in turn at the site that has been given least to fetch, unless that would then be over the `most`.
     fn to_fetch(&mut self, bytes: u64, most: u64) -> Option<NodeId> {
         let given = |site| self.fetched_bytes.get(site).copied().unwrap_or(0);
-        let (at, (_, site)) = self.idle.iter().enumerate().min_by_key(|(_, it)| given(&it.1))?;
-        let (site, total) = (*site, Some(given(site) + bytes).filter(|&it| it <= most)?);
+        let (at, &(node, site)) = self.nodes.iter().enumerate().min_by_key(|(_, it)| given(&it.1))?;
+        let total = Some(given(&site) + bytes).filter(|&it| it <= most)?;
         self.fetched_bytes.insert(site, total);
-        Some(self.idle.remove(at).0)
+        self.nodes[at..].rotate_left(1);
+        Some(node)
     }
 }

@@ -327,10 +327,12 @@ impl Jobs {
         }
     }
 
-    /// Says that a job for all who are on call will be submitted in a moment, so that a large swarm wakes meanwhile.
-    pub fn rouse_swarm(&self) {
-        let worker = self.worker.clone();
-        self.worker.detach(async move { worker.board.rouse_swarm().await });
+    /// Says that a job for so many `nodes` may be submitted in a moment. If they are hundreds, they wake meanwhile.
+    pub fn rouse_swarm(&self, nodes: usize) {
+        if nodes > participant_set::SMALLEST {
+            let worker = self.worker.clone();
+            self.worker.detach(async move { worker.board.rouse_swarm().await });
+        }
     }
 
     /// Hands a job to the swarm, or joins the one that got this id first. While the swarm is

@@ -54,12 +54,13 @@ pub(super) async fn take_over(
     let in_parts = async {
         let (task, holders) = (whole.task, view.plan.parts(whole.task));
         holders.iter().flatten().find(|&&holder| holder != name.as_u64())?;
-        let summons = Deal::summons(task, Duration::ZERO, None);
-        let deal = Deal { to: Some(name), holders: holders.clone(), ..summons };
-        while view.rounds.find(|it| it.task == task && !it.holders.is_empty()).is_none() {
-            view.rounds.claim(view, board, vec![deal.clone()]).await;
+        let ours = Deal { to: Some(name), holders, ..Deal::summons(task, Duration::ZERO, None) };
+        loop {
+            match view.rounds.find(|it| it.task == task && !it.holders.is_empty()) {
+                Some((_, deal)) => return Some(run(view, name, whole.clone(), &deal).await),
+                None => view.rounds.claim(view, board, vec![ours.clone()]).await,
+            }
         }
-        Some(run(view, name, whole.clone(), holders).await)
     };
     if !is_cheap(view, whole.task, 1) {
         return match in_parts.await {
@@ -74,37 +75,33 @@ pub(super) async fn take_over(
     }
 }
 
-/// Does `whole` at the node of this `name`, with the help of the `holders` of its parts.
+/// Does `whole` at the node of this `name`, out of the parts that `deal` asks for.
 pub(super) async fn run(
     view: &View,
     name: NodeId,
     whole: Assignment,
-    holders: Vec<Option<u64>>,
+    deal: &Deal,
 ) -> Result<Bytes, Fault> {
-    let (task, inputs, count) = (whole.task, &whole.inputs, holders.len() as u32);
+    let (task, inputs, count) = (whole.task, &whole.inputs, deal.holders.len() as u32);
     let _in_parts = view.reports.run_in_parts();
     // Each part that is fetched here may yet come from its node, so large ones are fetched one at a time.
     let fetching = &Semaphore::new(if is_cheap(view, task, count) { PARTS_AT_ONCE } else { 1 });
-    let is_asked = |it: &usize| holders[*it].is_some_and(|holder| holder != name.as_u64());
-    let missing = &Watched::new(BTreeSet::from_iter((0..holders.len()).filter(is_asked)));
-    let results = holders.into_iter().enumerate().map(|(number, holder)| async move {
-        let part = Part { number, node: holder };
-        let here = || view.plan.run(Assignment::new(view, task, Some(part), inputs.clone()));
-        if holder == Some(name.as_u64()) {
-            return here().await;
-        }
+    let asked = (0..deal.holders.len()).filter(|&number| deal.maker(number).is_some());
+    let missing = &Watched::new(BTreeSet::from_iter(asked));
+    let results = deal.parts().map(|part| async move {
         let in_the_end = async {
-            until_worth_fetching(view, name, task, holder, count).await;
+            until_worth_fetching(view, name, deal, part.number).await;
             let _turn = fetching.acquire().await;
-            trace!(view, "fallback {task}.{number} {}", holder.is_some());
-            here().await
+            trace!(view, "fallback {task}.{} {}", part.number, part.node.is_some());
+            view.plan.run(Assignment::new(view, task, Some(part), inputs.clone())).await
         };
+        let is_asked = deal.maker(part.number).is_some();
         let outcome = tokio::select! {
             biased;
-            result = result_of(view, task, number, missing), if holder.is_some() => Ok(result),
+            result = result_of(view, task, part.number, missing), if is_asked => Ok(result),
             outcome = in_the_end => outcome,
         };
-        missing.change(|missing| missing.remove(&number));
+        missing.change(|missing| missing.remove(&part.number));
         outcome
     });
     view.plan.combine(&whole, &try_join_all(Vec::from_iter(results)).await?)
@@ -114,23 +111,18 @@ fn is_cheap(view: &View, task: TaskId, parts: u32) -> bool {
     time_to_fetch(view, task, false) / parts <= TIMINGS.cheap_fetch
 }
 
-/// Leaves one of so many `parts` of `task` to its `holder`, and to the others who are running the task.
-async fn until_worth_fetching(
-    view: &View,
-    name: NodeId,
-    task: TaskId,
-    holder: Option<u64>,
-    parts: u32,
-) {
+/// Leaves the part of this `number` to the nodes that `deal` names, and to the others who are running its task.
+async fn until_worth_fetching(view: &View, name: NodeId, deal: &Deal, number: usize) {
     let (env, _awaited) = (view.bucket.env(), view.reports.await_part());
+    let (task, holder, parts) = (deal.task, deal.maker(number), deal.holders.len() as u32);
     let [alone, in_a_crowd] = [false, true].map(|it| time_to_fetch(view, task, it));
     if holder.is_some() {
-        env.sleep(TIMINGS.time_to_ask + alone / parts).await;
+        let is_fetched = deal.beside.contains_key(&number) || deal.instead.contains_key(&number);
+        env.sleep(TIMINGS.time_to_ask + if is_fetched { in_a_crowd } else { alone } / parts).await;
     }
     if is_cheap(view, task, parts) {
         return;
     }
-    let holder = holder.map(NodeId::from_u64);
     if let Some(holder) = holder {
         env.timeout(in_a_crowd, view.reports.while_doing(view, holder, Doing::Anything)).await;
     }
@@ -184,13 +176,11 @@ impl<'a> Helper<'a> {
 
     /// Does the parts that `deal` gives this node. The caller drops this if the task has ended.
     pub(super) async fn help(&self, deal: &Deal) {
-        let is_ours = |&(number, holder): &(usize, &Option<u64>)| {
-            let is_holder = *holder == Some(self.name.as_u64()) && deal.to != Some(self.name);
-            (is_holder || deal.fetchers.contains(&(number, self.name)))
-                && self.begun.lock().insert((deal.task, number))
+        let is_ours = |Part { number, .. }: &Part| {
+            [deal.maker(*number), deal.beside.get(number).copied()].contains(&Some(self.name))
+                && self.begun.lock().insert((deal.task, *number))
         };
-        let parts = deal.holders.iter().enumerate().filter(is_ours);
-        let parts = parts.map(|(number, &node)| self.make(deal.task, Part { number, node }));
+        let parts = deal.parts().filter(is_ours).map(|part| self.make(deal.task, part));
         let parts = Vec::from_iter(parts);
         if !parts.is_empty() {
             // Many a task ends while its round is on the way.
@@ -202,13 +192,6 @@ impl<'a> Helper<'a> {
     async fn make(&self, task: TaskId, part: Part) {
         let (view, env) = (self.view, self.view.bucket.env());
         let key = view.job.key().part(view.job.nonce, task, part.number);
-        if part.node != Some(self.name.as_u64()) {
-            env.sleep(TIMINGS.fetcher_waits).await;
-            let ending = view.look(task, Interest::Ending);
-            if tokio::join!(biased; view.bucket.has(&key), ending).0 == Ok(true) || view.state(task).ending.is_some() {
-                return;
-            }
-        }
         let _turn = self.turns.acquire().await;
         let _reported = view.reports.take_part_in_hand();
         if let Some(inputs) = view.inputs(task, Pace::Eager).await

@@ -6,7 +6,7 @@
 //!
 //! A round says only who tries. If one is lost or damaged its tasks are late again, and are dealt again.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -14,7 +14,7 @@ use apiary_bucket::{Chain, Claim, Moment, Slot, Watched};
 use futures::{Stream, StreamExt, stream};
 use serde::{Deserialize, Serialize};
 
-use super::TaskId;
+use super::{Part, TaskId};
 use super::board::{Board, Edit};
 use super::view::View;
 use super::worker::back_off;
@@ -33,9 +33,12 @@ pub(super) struct Deal {
     /// If that is to be made of [parts](super::parts), the node that has the data of each.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub(super) holders: Vec<Option<u64>>,
-    /// Parts whose holders are late themselves, by number, and a node that is to fetch each.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    pub(super) fetchers: Vec<(usize, NodeId)>,
+    /// By number, the parts that a node without their data is to fetch: beside a holder that is late itself,
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub(super) beside: BTreeMap<usize, NodeId>,
+    /// and in place of one that has refused its own task.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub(super) instead: BTreeMap<usize, NodeId>,
     /// For how long the task has had its inputs.
     pub(super) waited_ms: u64,
     /// The median time of the tasks of its stage that have ended.
@@ -45,10 +48,19 @@ pub(super) struct Deal {
 impl Deal {
     /// Summons the stand-bys of `task`, and no more.
     pub(super) fn summons(task: TaskId, waited: Duration, usual: Option<Duration>) -> Deal {
-        let (to, holders, fetchers) = Default::default();
+        let (to, holders, beside, instead) = Default::default();
         let (waited_ms, usual_ms) =
             (waited.as_millis() as u64, usual.map(|it| it.as_millis() as u64));
-        Deal { task, to, holders, fetchers, waited_ms, usual_ms }
+        Deal { task, to, holders, beside, instead, waited_ms, usual_ms }
+    }
+
+    /// The node that is to make the part of this `number`, unless that is left to whoever needs it.
+    pub(super) fn maker(&self, number: usize) -> Option<NodeId> {
+        self.instead.get(&number).copied().or(self.holders[number].map(NodeId::from_u64))
+    }
+
+    pub(super) fn parts(&self) -> impl Iterator<Item = Part> {
+        self.holders.iter().enumerate().map(|(number, &node)| Part { number, node })
     }
 }
 

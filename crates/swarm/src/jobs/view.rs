@@ -14,8 +14,9 @@ use bytes::Bytes;
 use futures::future::{BoxFuture, join_all};
 use parking_lot::Mutex;
 
+use super::budget::FOR_FIRST_HOLDER;
 use super::job::{Job, Verdict};
-use super::late::{Standing, TIMINGS};
+use super::late::{By, Standing, TIMINGS};
 use super::manifest::Manifest;
 use super::reports::Reports;
 use super::rounds::Rounds;
@@ -250,8 +251,8 @@ impl View {
             >= BEHIND_AFTER
     }
 
-    /// Whether `node` finished nothing in the last stage before `stage` that says anything of it, and was overtaken
-    /// at a task there.
+    /// Whether `node` was overtaken at a task before `stage`, and has finished nothing else in that stage or since. If it
+    /// held that task for long, it is enough that it has finished nothing that it began later.
     pub(super) fn was_outrun(&self, node: NodeId, stage: usize) -> bool {
         self.known.read(|known| known.was_outrun(node, stage))
     }
@@ -621,16 +622,17 @@ impl Known {
                 return Standing::WithOwner;
             };
             if let Some((output, &at)) = state.output().zip(self.learnt_at.get(&task)) {
-                let (took_ms, waited_for_link) = (output.took_ms, output.waited_for_link());
-                return Standing::Ended { at, took_ms, waited_for_link };
+                let by = match state.winner() == job.placement.owner(task) {
+                    true if output.waited_for_link() => By::OwnersLink,
+                    true => By::Owner,
+                    false => By::Another,
+                };
+                return Standing::Ended { at, took_ms: output.took_ms, by };
             }
-            match &state.attempts[..] {
-                [] => Standing::WithOwner,
-                [only] if Some(only.name()) == job.placement.owner(task) => match only.state {
-                    AttemptState::Running => Standing::WithOwner,
-                    AttemptState::HandedBack => Standing::Refused,
-                    _ => Standing::Taken,
-                },
+            let first = state.attempts.first().filter(|it| Some(it.name()) == job.placement.owner(task));
+            match (first.map(|it| it.state), state.attempts.len()) {
+                (_, 0) | (Some(AttemptState::Running), 1) => Standing::WithOwner,
+                (Some(AttemptState::HandedBack), _) => Standing::Refused,
                 _ => Standing::Taken,
             }
         };
@@ -638,10 +640,22 @@ impl Known {
     }
 
     fn was_outrun(&self, node: NodeId, stage: usize) -> bool {
-        self.has_only_lost(node, stage, |_, state| {
+        let overtaken = |state: &State| {
             let mut earlier = state.attempts.iter().take_while(|it| it.state != AttemptState::Won);
-            earlier.any(|attempt| attempt.name() == node)
-        })
+            earlier.find(|attempt| attempt.name() == node).map(|attempt| attempt.began_ms)
+        };
+        // What it had won before it got stuck says nothing for it.
+        let won_or_stuck = |(_, Cursor { state, .. }): (&TaskId, &Cursor)| {
+            let (output, won) = (state.output()?, state.attempts.iter().find(|it| it.state == AttemptState::Won)?);
+            if won.name() == node {
+                return Some((won.began_ms, false));
+            }
+            let waited = |began_ms: u64| Duration::from_millis(output.ended_ms.saturating_sub(began_ms));
+            Some((overtaken(state).filter(|&it| waited(it) >= FOR_FIRST_HOLDER)?, true))
+        };
+        let last = self.cursors.range(..TaskId { stage, index: 0 }).filter_map(won_or_stuck).max();
+        last.is_some_and(|(_, was_stuck)| was_stuck)
+            || self.has_only_lost(node, stage, |_, state| overtaken(state).is_some())
     }
 
     /// Whether `node` won nothing in the last stage before `stage` in which it won or `was_to_win` a task.

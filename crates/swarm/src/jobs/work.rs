@@ -198,7 +198,7 @@ impl Work {
     }
 
     async fn run_own(&self, task: TaskId) {
-        let hold = || PendingHold::new(&self.worker, &self.view, task);
+        let hold = || PendingHold::new(&self.worker, &self.view, task, true);
         // A whole job waits for such a relay, and it should not wait for a heartbeat.
         let job = &self.view.job;
         let early = (job.is_wide(task.stage) && job.is_relay(task.stage)).then(hold);
@@ -500,6 +500,10 @@ impl Work {
         let (slow, holders) = (slow_time(usual), state.holders().count() as u32);
         let is_owners = view.job.placement.owner(task) == state.attempts.last().map(|it| it.name());
         let is_upkeep = view.job.kind == Kind::Upkeep;
+        // This node has the holder's disk, so that has most likely lost power. If it is a copy, the two only race.
+        let (roster, disk) = (self.worker.member.roster(), self.worker.member.disk());
+        let has_our_disk = |holder| roster.node(holder).is_some_and(|it| it.disk == disk);
+        let is_restarted = disk.is_some() && state.holders().all(has_our_disk);
         // The more nodes stay alive at a task, the likelier that it is simply long.
         let crowding = holders.max(3) - 2;
         match state.unexplained() {
@@ -507,6 +511,7 @@ impl Work {
             _ if state.is_at_death_limit() || is_upkeep && holders > 2 => {
                 BEFORE_LAST_RESORT.max(slow * 4) * crowding
             }
+            1 if is_restarted => FOR_OUTRUN_HOLDER,
             _ if state.running_names().all(|holder| view.was_outrun(holder, task.stage)) => {
                 (view.usual_time(task.stage).map_or(FOR_OUTRUN_HOLDER, slow_time) + grace)
                     * crowding
@@ -615,7 +620,7 @@ impl Work {
         inputs: Results,
         means: Means,
     ) {
-        let stake = PendingHold::new(&self.worker, &self.view, task);
+        let stake = PendingHold::new(&self.worker, &self.view, task, matches!(means, Means::Parts(_)));
         let mut reported = self.view.reports.take_in_hand(&self.view, task);
         reported.begin(self.env().now());
         self.view.reports.note_watched();

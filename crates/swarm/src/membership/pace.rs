@@ -20,7 +20,7 @@ pub(crate) const FASTEST_URGENT: Duration = Duration::from_secs(2);
 const SLOWEST_URGENT: Duration = Duration::from_secs(4);
 const URGENT_PER_NODE: Duration = Duration::from_millis(10);
 /// Most scans are over by then, so a board beats once for each.
-const MODERATE_PER_URGENT: u32 = 3;
+const MODERATE_PER_URGENT: u32 = 8;
 
 /// Whether so many `nodes` are within the swarm's allowance, however fast idle ones beat.
 pub(crate) fn is_small_swarm(nodes: usize) -> bool {

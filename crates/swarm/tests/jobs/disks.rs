@@ -66,3 +66,22 @@ async fn nodes_whose_cards_are_copies_of_one_run_each_task_once_and_come_to_coun
         (0..6).map(|node| swarm.id(node)).collect()
     );
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_job_that_is_joined_after_a_power_cut_does_not_wait_for_the_old_ids_to_expire() {
+    let swarm = swarm_with(0..5, None).await;
+    let sum = Sum { ends_early: true, cached_bytes: 1 << 20, ..Sum::of(5, 3.0) };
+    drop(swarm.submit(0, "q", sum).await);
+    while swarm.runs.lock().len() < 5 {
+        swarm.env().sleep(secs(0.1)).await;
+    }
+    for node in 0..5 {
+        swarm.kill(node);
+        swarm.add_node_with(Build::default(), Some(node as u32));
+    }
+    let began = swarm.env().now();
+    sum.check(&swarm.join(7, "q").await.unwrap());
+    let took = swarm.env().since(began);
+    println!("{took:.1?}");
+    assert!(took < secs(9.0), "{took:?}");
+}

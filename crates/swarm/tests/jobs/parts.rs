@@ -136,8 +136,8 @@ impl Plan for Scan {
 
     async fn activity(&self) -> Option<Activity> {
         let mut activity = *self.1.lock();
-        // A real node counts bytes as they arrive, and a stalled one has dozens of ranges under way.
-        if self.0.has_stalled() {
+        // A real node counts bytes as they arrive, and one that fetches for stalled cards has dozens of ranges under way.
+        if self.0.do_cards_stall.load(Relaxed) {
             activity.transferred_bytes = self.0.bulk.bulk_bytes();
         }
         Some(activity)

@@ -38,6 +38,8 @@ struct State {
     has_met_earlier: bool,
     /// Set once this node says that it is the one to go on.
     working: Option<Working>,
+    /// Other nodes look for that only if the id's slot is taken.
+    has_taken_id: bool,
 }
 
 impl LongQuery {
@@ -155,6 +157,10 @@ impl LongQuery {
         self.state.lock().working = Some(self.hints.begin());
         while is_ours() {
             env.sleep(LOOK_EVERY).await;
+            if !self.state.lock().has_taken_id && is_ours() {
+                let taken = self.swarm.tables.take_id_for_query(&self.id).await;
+                self.state.lock().has_taken_id = taken.is_ok();
+            }
         }
         self.state.lock().working = None;
         None
@@ -162,7 +168,8 @@ impl LongQuery {
 
     /// Whether other nodes know that this one is at the query. If not, one may answer the id without disowning it.
     pub(super) fn can_be_joined(&self) -> bool {
-        self.state.lock().working.as_ref().is_some_and(Working::is_known)
+        let state = self.state.lock();
+        state.has_taken_id && state.working.as_ref().is_some_and(Working::is_known)
     }
 
     /// Goes on with the `attempts` whose client has gone, for as long as they are wanted elsewhere.

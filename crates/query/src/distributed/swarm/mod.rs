@@ -333,6 +333,7 @@ impl Swarm {
         // One round trip is little to a query this large, and lets in a node that has just come.
         // The worker set is nearly always as it was, so the plan is made meanwhile.
         let likely = homes_of(self.jobs.last_known_worker_set());
+        self.jobs.rouse_swarm(likely.present.len());
         let (worker_set, staged) = tokio::join!(
             self.jobs.worker_set(),
             self.stage_among(likely.clone(), sql, candidate, permit)

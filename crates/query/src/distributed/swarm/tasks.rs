@@ -30,7 +30,7 @@ const NODES_TO_AGREE: usize = 2;
 const SMALL_NODES_TO_AGREE: usize = 8;
 
 /// A card that has yielded nothing for this long is unlikely to be back before its tiles could be read elsewhere.
-const LONGEST_STALL: Duration = Duration::from_secs(2);
+const LONGEST_STALL: Duration = Duration::from_secs(1);
 
 /// How a worker begins a task. Each try writes under its own number.
 #[derive(Clone, Copy, Serialize, Deserialize)]
