@@ -540,7 +540,8 @@ impl Engine {
         Ok((catalog, permit.call(plan).await?))
     }
 
-    /// Whether the id of `request` has been a query's that became a job, or lasted. Any other leaves nothing to look for.
+    /// Whether the id of `request` has been a query's that became a job, or lasted. One read thus tells that most have
+    /// left nothing to look for. If the store has lost that record, a job is still found before any row leaves.
     async fn is_id_taken(&self, request: &Request) -> Result<bool> {
         self.swarm.iter().for_each(|swarm| swarm.jobs.anticipate());
         let Some(id) = &request.query_id else { return Ok(false) };

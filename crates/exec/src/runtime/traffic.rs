@@ -2,7 +2,7 @@
 //!
 //! No estimate decides this either. A query fetches at full speed until it has had more than a routine
 //! question needs. For a few seconds more it may keep the link busy, and then it gives way like any scan. The tasks
-//! of a job have no such allowance, since every board of the shed has some.
+//! of a job have no such allowance, since every board of the shed has some, but for the few that a round calls urgent.
 
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};

@@ -30,7 +30,7 @@ async fn spreader_and_loner(round_trip: Duration) -> (Node, Node) {
 
 /// A store that is slow must not be asked more for that.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn its_id_is_looked_for_under_three_keys_and_its_job_only_once_the_rows_are_read() {
+async fn its_id_is_looked_for_under_two_keys_and_its_job_only_once_the_rows_are_read() {
     let (_spreader, loner) = spreader_and_loner(Duration::from_millis(600)).await;
     let reads = Arc::<Mutex<Vec<String>>>::default();
     let noted = Arc::clone(&reads);
@@ -48,7 +48,7 @@ async fn its_id_is_looked_for_under_three_keys_and_its_job_only_once_the_rows_ar
     let last_rows = reads.iter().rposition(|key| key.contains("/data/"));
     assert!(reads.iter().position(|key| key.ends_with("/job")) > last_rows, "{reads:?}");
     reads.retain(|key| !key.contains("/data/"));
-    assert!(BTreeSet::from_iter(&reads).len() <= 3, "{reads:?}");
+    assert!(BTreeSet::from_iter(&reads).len() <= 2, "{reads:?}");
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

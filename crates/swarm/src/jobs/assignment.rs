@@ -26,7 +26,7 @@ impl Assignment {
         // The results of all its parts are published as one, but few tasks are done in parts.
         let shares = part.map_or(1, |_| view.plan.parts(task).len().div_ceil(2).max(1));
         let inline_bytes = inline_bytes(view, task.stage) / shares;
-        Assignment { task, part, inputs, output_prefix, inline_bytes }
+        Assignment { task, part, inputs, output_prefix, inline_bytes, is_urgent: false }
     }
 }
 

@@ -51,7 +51,11 @@ impl PendingHold {
         let holding = view.job.holding(task);
         let lease = worker.member.lease();
         let holder = lease.clone();
-        let urgency = if is_usual && view.job.is_wide(task.stage) { Urgency::Moderate } else { Urgency::Urgent };
+        let urgency = if is_usual && view.job.is_wide(task.stage) {
+            Urgency::Moderate
+        } else {
+            Urgency::Urgent
+        };
         let hold = async move { holder.hold(holding, urgency).await.map(Arc::new) };
         PendingHold { lease, hold: worker.env().spawn(hold).shared() }
     }
@@ -243,7 +247,6 @@ impl Run {
         };
         let Err(refusal) = published else {
             self.worker.counts.lock().outputs += 1;
-            trace!(self.view, "won {} attempts={} own={}", self.task, cursor.state.attempts.len(), self.view.job.placement.owner(self.task) == Some(self.name));
             return;
         };
         tracing::info!(job = self.view.job.id(), task = %self.task, ?refusal, "an output was refused");

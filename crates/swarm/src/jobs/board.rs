@@ -205,12 +205,15 @@ impl Board {
     /// Roughly the longest that any node in `participant_set` now waits between polls.
     fn poll_interval(&self, participant_set: ParticipantSet) -> Duration {
         let roster = self.member.roster();
-        self.known.read(|known| known.changes.interval(participant_set, &roster, self.env().now()))
+        self.known.read(|Known { changes, postings, .. }| {
+            changes.interval(participant_set, &roster, !postings.is_empty(), self.env().now())
+        })
     }
 
     /// How long all of `participant_set` may take to see a change. Some may be asleep yet, though there has just been one.
     pub(super) fn waking(&self, participant_set: ParticipantSet) -> Duration {
-        let asleep_for = self.known.read(|known| known.all_roused_by).map(|at| at - self.env().now());
+        let asleep_for =
+            self.known.read(|known| known.all_roused_by).map(|at| at - self.env().now());
         self.poll_interval(participant_set).max(asleep_for.unwrap_or_default())
     }
 
@@ -525,7 +528,11 @@ fn apply(postings: &Postings, edits: &[Edit], slot: Slot) -> Postings {
                     let Some((&forsaken, _)) = forsaken else { continue };
                     postings.remove(&forsaken);
                 }
-                postings.entry(job).or_insert(Posting { renewed: Some(slot), participant_set, rounds: 0 });
+                postings.entry(job).or_insert(Posting {
+                    renewed: Some(slot),
+                    participant_set,
+                    rounds: 0,
+                });
             }
             Edit::Forsake(job) => {
                 postings.entry(job).and_modify(|posting| posting.renewed = None);

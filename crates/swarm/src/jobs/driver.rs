@@ -25,7 +25,7 @@ use super::task_permits::Need;
 use super::view::Pace;
 use super::work::Work;
 use super::{Kind, Results, TaskId};
-use crate::{NodeId, NodeState};
+use crate::{Node, NodeId};
 
 /// What the driver has heard of one relay.
 struct Watch {
@@ -115,7 +115,8 @@ impl Work {
         let mut refused_since = None;
         env.sleep_until(ready + TIMINGS.least_age / 2).await;
         loop {
-            let tick = env.now() + TIMINGS.tick.max(view.bucket.slow_poll());
+            let tick = env.now()
+                + TIMINGS.stretched(TIMINGS.tick, env.since(ready)).max(view.bucket.slow_poll());
             // One slow reply must not hold up what the others say.
             let reads = self.read_tallies(&mut watches);
             env.timeout((view.bucket.round_trip() * 4).max(tick - env.now()), reads).await;
@@ -123,24 +124,26 @@ impl Work {
                 let parts = |task| (view.plan.parts(task), view.plan.cached_bytes(task));
                 let mut scene = self.scene((stage, width), &watches, ready, &parts);
                 if scene.tasks.iter().any(|it| it.standing == Standing::Refused) {
- scene.refused_since = Some(*refused_since.get_or_insert(env.now()));
- }
-                let was_lost = |it: &&Seen| matches!(it.standing, Standing::Ended { by: By::Another, .. });
-                outrun.lock().extend(scene.tasks.iter().filter(was_lost).map(|it| (stage, it.owner)));
-                scene.outrun = outrun.lock().iter().filter(|it| it.0 < stage).map(|it| it.1).collect();
-                let mut all = scene.tasks.iter().chain(scene.relays.iter().map(|it| &it.seen));
-                if all.all(|it| it.standing.has_ended()) {
-                    return;
+                    scene.refused_since = Some(*refused_since.get_or_insert(env.now()));
                 }
+                let was_lost =
+                    |it: &&Seen| matches!(it.standing, Standing::Ended { by: By::Another, .. });
+                outrun
+                    .lock()
+                    .extend(scene.tasks.iter().filter(was_lost).map(|it| (stage, it.owner)));
+                scene.outrun =
+                    outrun.lock().iter().filter(|it| it.0 < stage).map(|it| it.1).collect();
                 TIMINGS.next(&scene, env.now())
             };
             match action {
                 Action::Wait => env.sleep_until(tick).await,
+                Action::Stop => return,
                 Action::Look(relays) => {
                     let mut looks = Vec::new();
                     for &number in &relays {
                         let Watch { relay, group, .. } = &watches[number];
-                        let tasks = group.clone().map(|index| TaskId { stage, index }).chain([*relay]);
+                        let tasks =
+                            group.clone().map(|index| TaskId { stage, index }).chain([*relay]);
                         looks.extend(tasks.map(|task| view.look(task, Interest::Ending)));
                     }
                     join_all(looks).await;
@@ -148,10 +151,14 @@ impl Work {
                         watches[number].looked = Some(env.now());
                     }
                 }
-                Action::Deal(deals) => {
-                    trace!(view, "DEAL {} to={} relays={} fetchers={}", deals.len(), deals.iter().filter(|it| it.to.is_some()).count(), deals.iter().filter(|it| it.task.stage != stage).count(), deals.iter().map(|it| it.beside.len() + it.instead.len()).sum::<usize>());
-                    tracing::debug!(job = job.id(), stage, tasks = deals.len(), "dealing a round");
-                    view.rounds.claim(view, &self.worker.board, deals).await;
+                Action::Deal(round) => {
+                    tracing::debug!(
+                        job = job.id(),
+                        stage,
+                        tasks = round.deals.len(),
+                        "dealing a round"
+                    );
+                    view.rounds.claim(view, &self.worker.board, round).await;
                 }
             }
         }
@@ -187,12 +194,14 @@ impl Work {
         for (at, deal) in view.rounds.deals() {
             deals.entry(deal.task).or_default().push((at, deal.to));
         }
+        // A board that has restarted does the tasks of its old id.
+        let places = BTreeSet::from_iter(roster.alive().map(Node::place));
         let dealt = BTreeSet::from_iter(deals.keys().copied());
         let mut seen = |task, standing| {
             let owner = view.job.placement.owner(task).unwrap_or(self.name);
             let (node, count) = (roster.node(owner), sites.len());
             let site = *sites.entry(node.map(|node| &node.site)).or_insert(count);
-            let has_gone = node.is_some_and(|node| node.state != NodeState::Alive);
+            let has_gone = node.is_some_and(|node| !places.contains(&node.place()));
             let standing = match standing {
                 Standing::WithOwner if has_gone && !watches.is_empty() => Standing::Refused,
                 standing => standing,
@@ -204,12 +213,17 @@ impl Work {
         for Watch { relay, group, tally, told, looked } in watches {
             let standing = view.standings(relay.stage, &(relay.index..relay.index + 1))[0];
             // A relay may end before its last tally is read. The tasks that were dealt have then most likely lost.
-            for ((read, &told), index) in standings[group.clone()].iter_mut().zip(told).zip(group.clone()) {
-                let by = if dealt.contains(&TaskId { stage, index }) { By::Another } else { By::Owner };
+            for ((read, &told), index) in
+                standings[group.clone()].iter_mut().zip(told).zip(group.clone())
+            {
+                let by =
+                    if dealt.contains(&TaskId { stage, index }) { By::Another } else { By::Owner };
                 *read = match *read {
                     _ if told.has_ended() => told,
                     read if read.has_ended() => read,
-                    _ if let Standing::Ended { at, took_ms, .. } = standing => Standing::Ended { at, took_ms, by },
+                    _ if let Standing::Ended { at, took_ms, .. } = standing => {
+                        Standing::Ended { at, took_ms, by }
+                    }
                     Standing::WithOwner => told,
                     read => read,
                 };
@@ -225,6 +239,8 @@ impl Work {
             driver: self.name,
             outrun: BTreeSet::new(),
             ready,
+            awaited: watches.first().map(|it| it.relay.stage).filter(|&it| view.awaits_word_of(it)),
+            is_followed: watches.first().is_some_and(|it| view.is_followed(it.relay.stage)),
             refused_since: None,
             awake: (self.started + TIMINGS.least_age).max(self.all_awake()),
             is_crowded: self.worker.board.was_crowded(Duration::ZERO),
@@ -279,7 +295,6 @@ impl Work {
         if deal.to != Some(self.name) {
             return;
         }
-        trace!(view, "take {task}");
         let (Some(inputs), Ok(state)) =
             tokio::join!(biased; self.gather(task), view.look(task, Interest::Attempts))
         else {

@@ -30,7 +30,6 @@
 //!
 //! A job that is off the board is deleted in time ([`garbage`]), and its id can then be used again.
 
-macro_rules! trace { ($v:expr, $($a:tt)*) => { if std::env::var_os("TR").is_some() { println!("T {:04x} {:6} {}", $v.job.nonce as u16, $v.job.age_ms(&$v.bucket), format!($($a)*)); } } }
 mod assignment;
 mod attempt;
 mod board;
@@ -219,6 +218,8 @@ pub struct Assignment {
     pub output_prefix: String,
     /// How much output may travel in the result instead. Every node that looks at the task fetches that.
     pub inline_bytes: usize,
+    /// Whether what it fetches is so little, for the whole site, that it need not give way to anything.
+    pub is_urgent: bool,
 }
 
 /// Why an attempt gave no result, which says what to do next.

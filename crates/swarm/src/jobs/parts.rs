@@ -24,8 +24,8 @@ use tokio::sync::Semaphore;
 
 use super::board::Board;
 use super::late::TIMINGS;
-use super::rounds::Deal;
 use super::reports::{Doing, time_to_fetch};
+use super::rounds::{Deal, Round};
 use super::task::{Interest, Output};
 use super::view::{Pace, View};
 use super::{Assignment, Fault, TaskId};
@@ -58,7 +58,11 @@ pub(super) async fn take_over(
         loop {
             match view.rounds.find(|it| it.task == task && !it.holders.is_empty()) {
                 Some((_, deal)) => return Some(run(view, name, whole.clone(), &deal).await),
-                None => view.rounds.claim(view, board, vec![ours.clone()]).await,
+                None => {
+                    view.rounds
+                        .claim(view, board, Round { deals: vec![ours.clone()], closing: None })
+                        .await
+                }
             }
         }
     };
@@ -92,7 +96,6 @@ pub(super) async fn run(
         let in_the_end = async {
             until_worth_fetching(view, name, deal, part.number).await;
             let _turn = fetching.acquire().await;
-            trace!(view, "fallback {task}.{} {}", part.number, part.node.is_some());
             view.plan.run(Assignment::new(view, task, Some(part), inputs.clone())).await
         };
         let is_asked = deal.maker(part.number).is_some();
@@ -149,7 +152,8 @@ async fn result_of(
         let is_first = missing.read(|missing| missing.first() == Some(&number));
         let pause = if is_first { (env.since(asked) / 10).max(shortest) } else { longest };
         let left = sent + pause.min(longest * 2).max(view.bucket.slow_poll()) - env.now();
-        if env.timeout(left, missing.until(|it| (it.len() != count).then_some(()))).await.is_some() {
+        if env.timeout(left, missing.until(|it| (it.len() != count).then_some(()))).await.is_some()
+        {
             // Let the other replies of that sweep come in.
             env.sleep_until(sent + shortest).await;
         }
@@ -180,26 +184,28 @@ impl<'a> Helper<'a> {
             [deal.maker(*number), deal.beside.get(number).copied()].contains(&Some(self.name))
                 && self.begun.lock().insert((deal.task, *number))
         };
-        let parts = deal.parts().filter(is_ours).map(|part| self.make(deal.task, part));
+        let parts = deal.parts().filter(is_ours).map(|part| self.make(deal, part));
         let parts = Vec::from_iter(parts);
         if !parts.is_empty() {
             // Many a task ends while its round is on the way.
-            let _ = tokio::join!(biased; self.view.look(deal.task, Interest::Ending), join_all(parts));
+            let _ =
+                tokio::join!(biased; self.view.look(deal.task, Interest::Ending), join_all(parts));
         }
     }
 
     /// A fault is not reported, since the node that waits will run the part itself and meet it too, or not.
-    async fn make(&self, task: TaskId, part: Part) {
+    async fn make(&self, deal: &Deal, part: Part) {
+        let (task, is_urgent) = (deal.task, deal.beside.get(&part.number) == Some(&self.name));
         let (view, env) = (self.view, self.view.bucket.env());
         let key = view.job.key().part(view.job.nonce, task, part.number);
         let _turn = self.turns.acquire().await;
         let _reported = view.reports.take_part_in_hand();
         if let Some(inputs) = view.inputs(task, Pace::Eager).await
             && let started = env.now()
-            && let Ok(result) = view.plan.run(Assignment::new(view, task, Some(part), inputs)).await
+            && let assignment = Assignment::new(view, task, Some(part), inputs)
+            && let Ok(result) = view.plan.run(Assignment { is_urgent, ..assignment }).await
         {
             let took_ms = env.since(started).as_millis() as u64;
-            trace!(view, "part {task}.{} made holder={} took {took_ms}", part.number, part.node == Some(self.name.as_u64()));
             view.bucket.put_hint(&key, &Output { result, took_ms, ..Output::default() }).await.ok();
         }
     }

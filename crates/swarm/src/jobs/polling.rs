@@ -25,7 +25,7 @@ pub(super) const SLOWEST: Duration = Duration::from_millis(2_500);
 const FASTEST: Duration = Duration::from_millis(20);
 /// After a lull of some length, a job is noticed within this part of that length.
 const LULL_PER_POLL: u32 = 10;
-/// Hundreds of nodes cost more to keep awake, and their jobs are long enough to wait for them.
+/// Hundreds of nodes cost more to keep awake, and their jobs are long enough to wait for them. A round is not.
 const LULL_PER_POLL_OF_MANY: u32 = 4;
 const MANY: u32 = 256;
 /// After this lull, polls are at their slowest.
@@ -121,6 +121,7 @@ impl Changes {
         &self,
         participant_set: ParticipantSet,
         roster: &Roster,
+        is_any_open: bool,
         now: Moment,
     ) -> Duration {
         let recent = || self.latest.iter().filter(|&&(_, at)| now - at < ASLEEP_AFTER);
@@ -131,13 +132,14 @@ impl Changes {
         let awake = widest.size(roster) as u32;
         // Hundreds poll so seldom that a few changes together would pass for a run, and hold up the very jobs that they are.
         let changes = match awake > MANY {
-            true => self.faded(self.habit, HABIT_FADES_IN, now).max(self.bustle(now) - super::late::knob("BURST", BURST)),
+            true => self.faded(self.habit, HABIT_FADES_IN, now).max(self.bustle(now) - BURST),
             false => self.expected_rate(now),
         };
-        let polls_to_spare = super::late::knob("MG", MOST_GETS_PER_SECOND) / f64::from(awake) - changes;
+        let polls_to_spare = MOST_GETS_PER_SECOND / f64::from(awake) - changes;
         let affordable = Duration::try_from_secs_f64(polls_to_spare.recip()).unwrap_or(SLOWEST);
         let fastest = FASTEST.max(POLL_PER_NODE * awake).max(affordable);
-        let lull_per_poll = if awake > MANY { LULL_PER_POLL_OF_MANY } else { LULL_PER_POLL };
+        let lull_per_poll =
+            if awake > MANY && !is_any_open { LULL_PER_POLL_OF_MANY } else { LULL_PER_POLL };
         ((now - at) / lull_per_poll).max(fastest).min(SLOWEST)
     }
 }

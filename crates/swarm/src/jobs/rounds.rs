@@ -14,14 +14,21 @@ use apiary_bucket::{Chain, Claim, Moment, Slot, Watched};
 use futures::{Stream, StreamExt, stream};
 use serde::{Deserialize, Serialize};
 
-use super::{Part, TaskId};
 use super::board::{Board, Edit};
 use super::view::View;
 use super::worker::back_off;
+use super::{Part, TaskId};
 use crate::NodeId;
 
 /// A round and its count go out together, so a reader may have to ask twice. One that is lost it asks for ever less often.
 const LOOK_AGAIN: (Duration, Duration) = (Duration::from_millis(100), Duration::from_secs(10));
+
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Round {
+    pub(super) deals: Vec<Deal>,
+    /// A stage of relays that is about to end. Until they are told so, those who read it hardly poll.
+    pub(super) closing: Option<usize>,
+}
 
 /// What a round says of one task. It also summons the task's stand-bys, if they are waiting for that.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -75,10 +82,12 @@ pub(super) struct Rounds(Watched<Known>);
 struct Known {
     slots: BTreeSet<Slot>,
     deals: Vec<Dealt>,
+    closing: BTreeSet<usize>,
 }
 
-fn chain(view: &View) -> Chain<Vec<Deal>> {
-    Chain::new(view.bucket.clone(), view.job.key().rounds(view.job.nonce)).substituting(Vec::new)
+fn chain(view: &View) -> Chain<Round> {
+    Chain::new(view.bucket.clone(), view.job.key().rounds(view.job.nonce))
+        .substituting(Round::default)
 }
 
 impl Rounds {
@@ -103,29 +112,38 @@ impl Rounds {
         self.0.until(|known| known.deals.iter().find(|(_, deal)| deal.task == task).cloned()).await
     }
 
+    pub(super) fn is_closing(&self, stage: usize) -> bool {
+        self.0.read(|known| known.closing.contains(&stage))
+    }
+
+    pub(super) async fn until_closing(&self, stage: usize) {
+        self.0.until(|known| known.closing.contains(&stage).then_some(())).await;
+    }
+
     fn count(&self) -> u64 {
         self.0.read(|known| known.slots.last().map_or(0, |last| last.0 + 1))
     }
 
-    fn learn(&self, view: &View, slot: Slot, deals: Vec<Deal>) {
+    fn learn(&self, view: &View, slot: Slot, Round { deals, closing }: Round) {
         let (job, now) = (&view.job, view.bucket.env().now());
         let is_of_job = |Deal { task, .. }: &Deal| {
             task.stage < job.stages() && task.index < job.placement.tasks(task.stage)
         };
         self.0.change(|known| {
             if known.slots.insert(slot) {
+                known.closing.extend(closing);
                 known.deals.extend(deals.into_iter().filter(is_of_job).map(|it| (now, it.into())));
             }
         });
     }
 
     /// Races for the next round. Either way this node then knows what that round is.
-    pub(super) async fn claim(&self, view: &View, board: &Board, deals: Vec<Deal>) {
+    pub(super) async fn claim(&self, view: &View, board: &Board, round: Round) {
         let (chain, slot) = (chain(view), Slot(self.count()));
         let claim = async {
             loop {
-                match chain.claim(slot, &deals).await {
-                    Ok(Claim::Won) => return self.learn(view, slot, deals),
+                match chain.claim(slot, &round).await {
+                    Ok(Claim::Won) => return self.learn(view, slot, round),
                     Ok(Claim::Lost(theirs)) => return self.learn(view, slot, theirs),
                     Err(_) => back_off(view.bucket.env()).await,
                 }
@@ -150,7 +168,7 @@ impl Rounds {
             let (mut pause, longest) = LOOK_AGAIN;
             while !self.0.read(|known| known.slots.contains(&slot)) {
                 match chain.read(slot).await {
-                    Ok(Some(deals)) => self.learn(view, slot, deals),
+                    Ok(Some(round)) => self.learn(view, slot, round),
                     Ok(None) | Err(_) => view.bucket.env().sleep(pause).await,
                 }
                 pause = longest.min(pause * 2);

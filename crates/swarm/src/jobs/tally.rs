@@ -63,7 +63,12 @@ impl Tally {
             if is_written && standings.iter().all(Standing::has_ended) {
                 return;
             }
-            env.sleep_until(now + TIMINGS.tally_every.0.max(view.bucket.slow_poll())).await;
+            env.sleep_until(
+                now + TIMINGS
+                    .stretched(TIMINGS.tally_every.0, now - began)
+                    .max(view.bucket.slow_poll()),
+            )
+            .await;
             let news = view.until_standings(stage, &group, |tasks| tasks != standings);
             env.timeout(now + next_in - env.now(), news).await;
         }

@@ -5,6 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::time::Duration;
@@ -14,7 +15,7 @@ use bytes::Bytes;
 use futures::future::{BoxFuture, join_all};
 use parking_lot::Mutex;
 
-use super::budget::FOR_FIRST_HOLDER;
+use super::budget::{FOR_FIRST_HOLDER, FOR_LATER_HOLDER};
 use super::job::{Job, Verdict};
 use super::late::{By, Standing, TIMINGS};
 use super::manifest::Manifest;
@@ -383,6 +384,21 @@ impl View {
         self.verdict().is_none().then_some(inputs)
     }
 
+    fn is_expected(&self, stage: usize, known: &Known) -> bool {
+        let sample = |stage| Some((stage, vec![known.any_result(stage)?.clone()]));
+        self.plan.expects_tasks(
+            stage,
+            &self.decides_width(stage).into_iter().filter_map(sample).collect(),
+        )
+    }
+
+    /// Whether some stage that reads all of `stage` is likely to need tasks.
+    pub(super) fn is_followed(&self, stage: usize) -> bool {
+        let mut readers =
+            (0..self.job.stages()).filter(|&it| self.job.inputs[it].contains(&Input::Whole(stage)));
+        self.known.read(|known| readers.any(|it| self.is_expected(it, known)))
+    }
+
     fn await_width(&self, stage: usize, pace: Pace) -> BoxFuture<'_, usize> {
         Box::pin(async move {
             if let Some(width) = self.width(stage) {
@@ -393,11 +409,7 @@ impl View {
                 join_all(deciding.iter().map(move |&it| self.gather(Input::Whole(it), 0, pace)))
             };
             // Most such stages never run, and their nodes would all be polling for nothing.
-            let is_expected = |known: &Known| {
-                let sample = |&stage: &usize| Some((stage, vec![known.any_result(stage)?.clone()]));
-                let samples = deciding.iter().filter_map(sample).collect();
-                self.plan.expects_tasks(stage, &samples).then_some(())
-            };
+            let is_expected = |known: &Known| self.is_expected(stage, known).then_some(());
             let without_hurry = async {
                 self.bucket.env().sleep(UNEXPECTED_LEFT_FOR).await;
                 gather(Pace::Lazy).await
@@ -431,7 +443,13 @@ impl View {
             };
             let for_ourselves = async {
                 let env = self.bucket.env();
-                env.timeout(manifest.draw_patience(env), self.until_client()).await;
+                let patience = async {
+                    if self.awaits_word_of(stage) {
+                        env.timeout(FOR_LATER_HOLDER, self.rounds.until_closing(stage)).await;
+                    }
+                    env.sleep(manifest.draw_patience(env)).await;
+                };
+                futures::future::select(pin!(patience), pin!(self.until_client())).await;
                 self.poll(stage, range.clone(), pace).await
             };
             tokio::join!(biased; self.poll_manifest(stage, &manifest, pace), for_ourselves).1
@@ -455,11 +473,22 @@ impl View {
         Manifest::of(&self.job, stage, self.width(stage).filter(|_| self.is_read_whole(stage))?)
     }
 
+    /// Whether `stage` is the relays of a wide one, many read it, and no round has yet said that it is about to end.
+    pub(super) fn awaits_word_of(&self, stage: usize) -> bool {
+        self.job.is_wide(stage)
+            && self.job.is_relay(stage)
+            && self.manifest(stage).is_some()
+            && !self.rounds.is_closing(stage)
+    }
+
     /// Polls until the manifest has been read, or this node has a client and so is to write it.
     async fn poll_manifest(&self, stage: usize, manifest: &Manifest<'_>, pace: Pace) {
         let (env, mut samples) = (self.bucket.env(), manifest.tasks());
         let started = env.now();
         while !self.has_client() {
+            if self.awaits_word_of(stage) {
+                env.timeout(TIMINGS.look_unbidden_every, self.rounds.until_closing(stage)).await;
+            }
             let sent = env.now();
             let is_needless = self.is_outpaced(stage, &(0..manifest.tasks().count()), pace);
             if !is_needless && self.read_manifest(stage, manifest).await {
@@ -533,7 +562,10 @@ impl View {
         let owner = self.job.tasks(stage).next().and_then(|task| self.job.placement.owner(task));
         let has_parts = || owner.is_some_and(|owner| self.plan.may_be_asked(owner.as_u64()));
         let is_judged = self.job.is_wide(stage) || has_parts();
-        pace == Pace::Eager && self.has_client() && is_judged && self.job.relays_of_wide(stage).is_none()
+        pace == Pace::Eager
+            && self.has_client()
+            && is_judged
+            && self.job.relays_of_wide(stage).is_none()
     }
 
     /// Polls as the relay of a wide stage, which must know of each task. Until there is news of any it takes samples.
@@ -629,7 +661,8 @@ impl Known {
                 };
                 return Standing::Ended { at, took_ms: output.took_ms, by };
             }
-            let first = state.attempts.first().filter(|it| Some(it.name()) == job.placement.owner(task));
+            let first =
+                state.attempts.first().filter(|it| Some(it.name()) == job.placement.owner(task));
             match (first.map(|it| it.state), state.attempts.len()) {
                 (_, 0) | (Some(AttemptState::Running), 1) => Standing::WithOwner,
                 (Some(AttemptState::HandedBack), _) => Standing::Refused,
@@ -646,11 +679,13 @@ impl Known {
         };
         // What it had won before it got stuck says nothing for it.
         let won_or_stuck = |(_, Cursor { state, .. }): (&TaskId, &Cursor)| {
-            let (output, won) = (state.output()?, state.attempts.iter().find(|it| it.state == AttemptState::Won)?);
+            let (output, won) =
+                (state.output()?, state.attempts.iter().find(|it| it.state == AttemptState::Won)?);
             if won.name() == node {
                 return Some((won.began_ms, false));
             }
-            let waited = |began_ms: u64| Duration::from_millis(output.ended_ms.saturating_sub(began_ms));
+            let waited =
+                |began_ms: u64| Duration::from_millis(output.ended_ms.saturating_sub(began_ms));
             Some((overtaken(state).filter(|&it| waited(it) >= FOR_FIRST_HOLDER)?, true))
         };
         let last = self.cursors.range(..TaskId { stage, index: 0 }).filter_map(won_or_stuck).max();

@@ -32,12 +32,12 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 use super::attempt::{Means, PendingHold, Run};
 use super::budget::{FOR_FIRST_HOLDER, FOR_LATER_HOLDER, FOR_OUTRUN_HOLDER};
 use super::holders::Holders;
+use super::late::TIMINGS;
 use super::placement::{self, NAMED};
 use super::task::{Change, DEATHS_BEFORE_QUARANTINE, Interest, State};
 use super::task_permits::{Need, Request, TaskPermit};
 use super::view::{Pace, View};
 use super::worker::{Worker, back_off};
-use super::late::TIMINGS;
 use super::{AttemptState, Kind, Results, TaskId, reports};
 use crate::{NodeId, NodeState};
 
@@ -129,7 +129,8 @@ impl Work {
 
     pub(super) async fn run<Never>(&self) -> Never {
         let stages = join_all((0..self.view.job.stages()).map(|stage| self.work_on(stage)));
-        let work = async { tokio::join!(biased; stages, self.drive().boxed(), self.take_deals().boxed()) };
+        let work =
+            async { tokio::join!(biased; stages, self.drive().boxed(), self.take_deals().boxed()) };
         tokio::select! {
             biased;
             () = self.worker.until_excused(&self.view) => {}
@@ -203,7 +204,6 @@ impl Work {
         let job = &self.view.job;
         let early = (job.is_wide(task.stage) && job.is_relay(task.stage)).then(hold);
         let Some(inputs) = self.gather(task).await else { return };
-        trace!(self.view, "begin {task}");
         // The hold on the task's chain is asked for before the wait for a task permit, so that one
         // heartbeat names all of this node's tasks.
         let stake = early.unwrap_or_else(hold);
@@ -620,7 +620,8 @@ impl Work {
         inputs: Results,
         means: Means,
     ) {
-        let stake = PendingHold::new(&self.worker, &self.view, task, matches!(means, Means::Parts(_)));
+        let stake =
+            PendingHold::new(&self.worker, &self.view, task, matches!(means, Means::Parts(_)));
         let mut reported = self.view.reports.take_in_hand(&self.view, task);
         reported.begin(self.env().now());
         self.view.reports.note_watched();

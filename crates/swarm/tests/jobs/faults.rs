@@ -384,8 +384,8 @@ async fn a_node_that_leaves_hands_its_tasks_back() {
 }
 
 /// Clients that fail over among nodes, on a hostile store, while nodes are killed, paused and cut.
-async fn storm(seed: u64) -> Arc<Swarm> {
-    let swarm = Swarm::start(seed, Profile::hostile(), 8).await;
+async fn storm(seed: u64, is_wide: bool) -> Arc<Swarm> {
+    let swarm = Swarm::start(seed, Profile::hostile(), if is_wide { 24 } else { 8 }).await;
     let env = swarm.env();
     let any_node = || {
         let alive = swarm.alive();
@@ -395,7 +395,9 @@ async fn storm(seed: u64) -> Arc<Swarm> {
         env.sleep(env.jitter(secs(20.0))).await;
         let leaves = 1 + env.random_u64() as usize % 70;
         // Long tasks are still open when a zombie wakes, so only its fence can stop it.
-        let sum = if leaves.is_multiple_of(2) {
+        let sum = if is_wide {
+            Sum::of(33 + leaves / 10, if leaves.is_multiple_of(2) { 2.0 } else { 40.0 })
+        } else if leaves.is_multiple_of(2) {
             Sum::of(leaves, 2.0)
         } else {
             Sum::of(1 + leaves / 10, 40.0)
@@ -419,7 +421,8 @@ async fn storm(seed: u64) -> Arc<Swarm> {
             1 => link.stall(),
             2 => link.cut(),
             _ => {
-                let is_past_claim = |key: &str| key.contains("/tasks/") && !key.ends_with('0');
+                let is_past_claim =
+                    move |key: &str| key.contains("/tasks/") && (is_wide || !key.ends_with('0'));
                 link.stall_before(move |verb, key| verb == Verb::Put && is_past_claim(key));
                 env.timeout(secs(60.0), link.stalled()).await;
             }
@@ -462,10 +465,10 @@ async fn audit(swarm: &Swarm, seed: u64) {
     }
 }
 
-fn simulate(seed: u64) -> BTreeMap<String, Bytes> {
+fn simulate(seed: u64, is_wide: bool) -> BTreeMap<String, Bytes> {
     let mut runtime = tokio::runtime::Builder::new_current_thread();
     runtime.enable_time().start_paused(true).build().unwrap().block_on(async {
-        let swarm = storm(seed).await;
+        let swarm = storm(seed, is_wide).await;
         audit(&swarm, seed).await;
         assert_eq!(swarm.open_jobs(), 0, "seed {seed}");
         swarm.store.contents("")
@@ -475,12 +478,19 @@ fn simulate(seed: u64) -> BTreeMap<String, Bytes> {
 #[test]
 fn storms_of_faults_cost_time_but_never_an_answer() {
     let seeds = std::env::var("APIARY_SEEDS").map_or(100, |seeds| seeds.parse().unwrap());
-    (0..seeds).for_each(|seed| drop(simulate(seed)));
+    (0..seeds).for_each(|seed| drop(simulate(seed, false)));
+}
+
+#[test]
+fn the_same_goes_for_jobs_with_a_wide_stage() {
+    let seeds = std::env::var("APIARY_SEEDS").map_or(40, |seeds| seeds.parse().unwrap());
+    (0..seeds).for_each(|seed| drop(simulate(seed, true)));
 }
 
 #[test]
 fn a_seed_replays_its_run() {
-    assert!((0..5).all(|seed| simulate(seed) == simulate(seed)));
+    assert!((0..5).all(|seed| simulate(seed, false) == simulate(seed, false)));
+    assert!(simulate(0, true) == simulate(0, true));
 }
 
 #[tokio::test(start_paused = true)]

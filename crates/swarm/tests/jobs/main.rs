@@ -12,6 +12,7 @@ mod overload;
 mod parts;
 mod promise;
 mod reports;
+mod rounds;
 mod scale;
 mod scheduling;
 mod shuffles;

@@ -11,7 +11,7 @@ use std::time::Duration;
 use apiary_bucket::Bucket;
 use apiary_bucket::sim::{Link, Profile, SimStore, Site};
 use apiary_swarm::jobs::{
-    Activity, Assignment, Fault, Input, Jobs, Kind, Plan, Runner, Spec, Stage, TaskId,
+    Activity, Assignment, Fault, Input, Jobs, Kind, PROMISE, Plan, Runner, Spec, Stage, TaskId,
 };
 use apiary_swarm::{Member, MemberConfig};
 use async_trait::async_trait;
@@ -256,4 +256,5 @@ async fn a_tile_whose_two_cards_have_stalled_is_fetched_about_once() {
     let holders = tasks.flat_map(|task| (0..TILES).map(move |it| holder(task, it, sheds, nodes)));
     let on_both_mb = 3 * TILE_MB * holders.filter(|&it| stalls(it, sheds)).count() as u64;
     assert!((on_both_mb..on_both_mb * 5 / 4).contains(&outcome.fetched_mb));
+    assert!(outcome.wait < PROMISE, "{outcome:?}");
 }

@@ -136,7 +136,8 @@ impl Scan {
     }
 
     async fn scan(&self, work: Assignment) -> apiary_bucket::Result<Bytes> {
-        let (Assignment { task, part, inputs, output_prefix, inline_bytes }, board) = (work, &self.board);
+        let (Assignment { task, part, inputs, output_prefix, inline_bytes, is_urgent }, board) =
+            (work, &self.board);
         let account =
             if part.is_some() || task.stage > 0 { &self.for_parts } else { &self.for_tasks };
         board.compute(account, TIME_TO_BEGIN).await;
@@ -154,7 +155,8 @@ impl Scan {
             let bytes = tile.holders.map_or(TAIL_PIECE_BYTES, |_| TILE_BYTES);
             if tile.holders.is_none_or(|holders| !holders.contains(&board.number)) {
                 board.shared.tiles_fetched.fetch_add(tile.holders.is_some().into(), Relaxed);
-                board.bucket.bulk().get_range("data", 0..bytes).await?;
+                let bucket = if is_urgent { board.bucket.clone() } else { board.bucket.bulk() };
+                bucket.get_range("data", 0..bytes).await?;
                 self.activity.lock().transferred_bytes += bytes;
             }
             board.compute(account, tile.time).await;
@@ -286,7 +288,8 @@ impl Farm {
             link.stall_before(move |verb, key| {
                 let depth = if key.starts_with("jobs/") { 4 } else { 1 };
                 let kind = key.split('/').take(depth).last().unwrap().to_owned();
-                shared.requests.lock().entry(kind).or_default()[usize::from(verb == Verb::Put)] += 1;
+                shared.requests.lock().entry(kind).or_default()[usize::from(verb == Verb::Put)] +=
+                    1;
                 false
             });
             let config = MemberConfig { site: format!("shed-{shed}"), heartbeat: None };
@@ -411,7 +414,8 @@ impl Farm {
             self.shared.deals.lock().last().unwrap().eased,
         );
         let kinds = self.shared.requests.lock().clone().into_iter();
-        let kinds = kinds.map(|(kind, [gets, puts])| format!("{kind} {}+{}", gets / count, puts / count));
+        let kinds =
+            kinds.map(|(kind, [gets, puts])| format!("{kind} {}+{}", gets / count, puts / count));
         println!("    {}", Vec::from_iter(kinds.filter(|it| !it.ends_with(" 0+0"))).join(", "));
         it
     }
@@ -467,13 +471,4 @@ async fn a_scan_with_no_work_takes_few_round_trips() {
     farm.tiles.retain(|tile| tile.holders.is_some());
     farm.ask("no work, after a lull", 1, 1).await;
     assert!(farm.ask("no work", 1, 6).await.wait() < 2.5);
-}
-
-#[tokio::test(start_paused = true)]
-async fn tune() {
-    let farm = Farm::start().await;
-    farm.ask("waking", 1, 1).await;
-    if std::env::var_os("NOEVEN").is_none() { farm.ask("even", 3, 4).await; }
-    farm.slow_down();
-    farm.ask("the first to meet slow boards", 3, 1).await;
 }

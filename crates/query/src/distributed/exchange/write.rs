@@ -110,8 +110,9 @@ impl Writer {
             let bytes = state.frame_bytes.max(state.raw_bytes as usize / MOST_INLINE_COMPRESSION);
             // A relay passes shuffled rows on as they are, to readers that want a bucket each.
             let is_passed_on = shuffle.is_some_and(|it| it.is_relayed);
-            let inline =
-                state.objects.is_empty() && !is_passed_on && bytes < inline_bytes.min(self.sizes.inline_bytes);
+            let inline = state.objects.is_empty()
+                && !is_passed_on
+                && bytes < inline_bytes.min(self.sizes.inline_bytes);
             self.close_object(&mut state, inline).await?;
         }
         state.await_upload().await?;

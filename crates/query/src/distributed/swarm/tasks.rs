@@ -87,13 +87,16 @@ async fn run_within(
     staged: &Arc<StagedPlan>,
     assignment: &Assignment,
 ) -> Result<Result<Bytes, String>, Error> {
-    let Assignment { task, part, inputs, output_prefix, inline_bytes } = assignment.clone();
+    let Assignment { task, part, inputs, output_prefix, inline_bytes, is_urgent } =
+        assignment.clone();
     // What an earlier try was still uploading must not land on this one's.
     let output_prefix = format!("{output_prefix}/try-{tries}");
     let task =
         Task { stage: task.stage, index: task.index, part, output_prefix, inline_bytes, joins };
     let traffic = permit.account().traffic();
-    traffic.forgo_allowance();
+    if !is_urgent {
+        traffic.forgo_allowance();
+    }
     let (staged, bucket) = (staged.clone(), traffic.bulk(&resources.bucket).giving_way());
     let context = resources.session(permit).task_ctx();
     let run = permit.run(async move {
@@ -266,7 +269,11 @@ impl OpenPlan {
             && self.staged.cached_bytes(stage, index) > self.staged.sizes.task_bytes.start
             && self.begun.lock().insert(task);
         let is_pressing = assignment.part.is_some() || self.staged.stages()[stage].relay.is_some();
-        let client = if is_pressing { &self.pressing } else { &self.client };
+        // The job's other accounts have given up what a query may fetch at full speed.
+        let urgent =
+            assignment.is_urgent.then(|| Client::new(self.node.worker.clone(), Account::default()));
+        let client =
+            urgent.as_ref().unwrap_or(if is_pressing { &self.pressing } else { &self.client });
         let (outcome, for_others) =
             client.call(RunTask { staged, assignment, effort, needs_card }).await?;
         // Two tasks that run together see the same time pass.
