@@ -1,30 +1,33 @@
 //! Sharing a task that is late, or has been taken over, among the nodes that have its data.
 //!
 //! A task's data is cached at its own node, and a second time, in *parts*, at several others. Any other node has
-//! little or none of it, and would take longer to fetch it than the rest of the job takes. So it asks each of those
-//! nodes for the result of its part, and publishes them as one.
+//! little or none of it, and would take longer to fetch it than the rest of the job takes. So a [round](super::rounds) asks
+//! each of those nodes for the result of its part, and names one that is to publish them as one.
 //!
-//! The node that asks has claimed the task and publishes as ever, so the chain alone decides what counts. Requests and
-//! results are hints: a part whose result does not come is run by the node that asked.
+//! That node claims the task and publishes as ever, so the chain alone decides what counts. The results of parts
+//! are hints: one that does not come it makes itself.
 //!
 //! That takes from the links. So unless a part is small, it is left for as long as somebody who has it
-//! [reports progress](super::reports): its holder, or a node that still runs the whole task. The node that asked
-//! reports while it waits.
+//! [reports progress](super::reports): its holder, or a node that still runs the whole task. The node that waits
+//! for them reports too.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
-use apiary_bucket::{Chain, Claim, Slot};
+use apiary_bucket::Watched;
 use bytes::Bytes;
-use futures::future::{OptionFuture, try_join_all};
-use futures::{FutureExt, StreamExt, stream};
+use futures::FutureExt;
+use futures::future::{join_all, try_join_all};
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Semaphore;
 
+use super::board::Board;
 use super::late::TIMINGS;
 use super::reports::{Doing, time_to_fetch};
-use super::task::Output;
+use super::rounds::{Deal, Round};
+use super::task::{Interest, Output};
 use super::view::{Pace, View};
-use super::worker::back_off;
 use super::{Assignment, Fault, TaskId};
 use crate::NodeId;
 
@@ -40,27 +43,28 @@ pub struct Part {
     pub node: Option<u64>,
 }
 
-#[derive(Serialize, Deserialize)]
-struct Request {
-    task: TaskId,
-    part: Part,
-}
-
-fn requests_to(view: &View, node: u64) -> Chain<Request> {
-    Chain::new(view.bucket.clone(), view.job.key().part_requests(view.job.nonce, node))
-}
-
 /// Does `whole` at the node of this `name`, which has taken it over. If it is small it is fetched, and its parts are asked
 /// for only if that is slow.
 pub(super) async fn take_over(
     view: &View,
+    board: &Board,
     name: NodeId,
     whole: Assignment,
 ) -> Result<Bytes, Fault> {
     let in_parts = async {
-        let holders = view.plan.parts(whole.task).await;
+        let (task, holders) = (whole.task, view.plan.parts(whole.task));
         holders.iter().flatten().find(|&&holder| holder != name.as_u64())?;
-        Some(run(view, name, whole.clone(), holders).await)
+        let ours = Deal { to: Some(name), holders, ..Deal::summons(task, Duration::ZERO, None) };
+        loop {
+            match view.rounds.find(|it| it.task == task && !it.holders.is_empty()) {
+                Some((_, deal)) => return Some(run(view, name, whole.clone(), &deal).await),
+                None => {
+                    view.rounds
+                        .claim(view, board, Round { deals: vec![ours.clone()], closing: None })
+                        .await
+                }
+            }
+        }
     };
     if !is_cheap(view, whole.task, 1) {
         return match in_parts.await {
@@ -75,34 +79,33 @@ pub(super) async fn take_over(
     }
 }
 
-/// Does `whole` at the node of this `name`, with the help of the `holders` of its parts.
+/// Does `whole` at the node of this `name`, out of the parts that `deal` asks for.
 pub(super) async fn run(
     view: &View,
     name: NodeId,
     whole: Assignment,
-    holders: Vec<Option<u64>>,
+    deal: &Deal,
 ) -> Result<Bytes, Fault> {
-    let (task, inputs, count) = (whole.task, &whole.inputs, holders.len() as u32);
+    let (task, inputs, count) = (whole.task, &whole.inputs, deal.holders.len() as u32);
     let _in_parts = view.reports.run_in_parts();
     // Each part that is fetched here may yet come from its node, so large ones are fetched one at a time.
     let fetching = &Semaphore::new(if is_cheap(view, task, count) { PARTS_AT_ONCE } else { 1 });
-    let results = holders.into_iter().enumerate().map(|(number, holder)| async move {
-        let part = Part { number, node: holder };
-        let here = || view.plan.run(Assignment::new(view, task, Some(part), inputs.clone()));
-        if holder == Some(name.as_u64()) {
-            return here().await;
-        }
+    let asked = (0..deal.holders.len()).filter(|&number| deal.maker(number).is_some());
+    let missing = &Watched::new(BTreeSet::from_iter(asked));
+    let results = deal.parts().map(|part| async move {
         let in_the_end = async {
-            until_worth_fetching(view, name, task, holder, count).await;
+            until_worth_fetching(view, name, deal, part.number).await;
             let _turn = fetching.acquire().await;
-            here().await
+            view.plan.run(Assignment::new(view, task, Some(part), inputs.clone())).await
         };
-        let asked = holder.map(|holder| ask(view, holder, Request { task, part }));
-        tokio::select! {
+        let is_asked = deal.maker(part.number).is_some();
+        let outcome = tokio::select! {
             biased;
-            Some(result) = OptionFuture::from(asked) => Ok(result),
+            result = result_of(view, task, part.number, missing), if is_asked => Ok(result),
             outcome = in_the_end => outcome,
-        }
+        };
+        missing.change(|missing| missing.remove(&part.number));
+        outcome
     });
     view.plan.combine(&whole, &try_join_all(Vec::from_iter(results)).await?)
 }
@@ -111,23 +114,18 @@ fn is_cheap(view: &View, task: TaskId, parts: u32) -> bool {
     time_to_fetch(view, task, false) / parts <= TIMINGS.cheap_fetch
 }
 
-/// Leaves one of so many `parts` of `task` to its `holder`, and to the others who are running the task.
-async fn until_worth_fetching(
-    view: &View,
-    name: NodeId,
-    task: TaskId,
-    holder: Option<u64>,
-    parts: u32,
-) {
+/// Leaves the part of this `number` to the nodes that `deal` names, and to the others who are running its task.
+async fn until_worth_fetching(view: &View, name: NodeId, deal: &Deal, number: usize) {
     let (env, _awaited) = (view.bucket.env(), view.reports.await_part());
+    let (task, holder, parts) = (deal.task, deal.maker(number), deal.holders.len() as u32);
     let [alone, in_a_crowd] = [false, true].map(|it| time_to_fetch(view, task, it));
     if holder.is_some() {
-        env.sleep(TIMINGS.time_to_ask + alone / parts).await;
+        let is_fetched = deal.beside.contains_key(&number) || deal.instead.contains_key(&number);
+        env.sleep(TIMINGS.time_to_ask + if is_fetched { in_a_crowd } else { alone } / parts).await;
     }
     if is_cheap(view, task, parts) {
         return;
     }
-    let holder = holder.map(NodeId::from_u64);
     if let Some(holder) = holder {
         env.timeout(in_a_crowd, view.reports.while_doing(view, holder, Doing::Anything)).await;
     }
@@ -139,70 +137,76 @@ async fn until_worth_fetching(
     }
 }
 
-/// Resolves only if `node` answers.
-async fn ask(view: &View, node: u64, request: Request) -> Bytes {
-    let (requests, env, mut slot) = (requests_to(view, node), view.bucket.env(), Slot::FIRST);
+/// Resolves only if some node makes the part of this `number`. All that are `missing` are needed, so the first is polled,
+/// and the rest are looked for when one has come.
+async fn result_of(
+    view: &View,
+    task: TaskId,
+    number: usize,
+    missing: &Watched<BTreeSet<usize>>,
+) -> Bytes {
+    let (env, key) = (view.bucket.env(), view.job.key().part(view.job.nonce, task, number));
+    let (asked, (shortest, longest)) = (env.now(), TIMINGS.poll_part_every);
+    let (mut sent, mut count) = (asked, missing.read(BTreeSet::len));
     loop {
-        match requests.claim(slot, &request).await {
-            Ok(Claim::Won) => break,
-            Err(error) if !error.is_damage() => back_off(env).await,
-            Ok(Claim::Lost(_)) | Err(_) => slot = slot.next(),
+        let is_first = missing.read(|missing| missing.first() == Some(&number));
+        let pause = if is_first { (env.since(asked) / 10).max(shortest) } else { longest };
+        let left = sent + pause.min(longest * 2).max(view.bucket.slow_poll()) - env.now();
+        if env.timeout(left, missing.until(|it| (it.len() != count).then_some(()))).await.is_some()
+        {
+            // Let the other replies of that sweep come in.
+            env.sleep_until(sent + shortest).await;
         }
-    }
-    let (key, asked) =
-        (view.job.key().part(view.job.nonce, request.task, request.part.number), env.now());
-    env.sleep(TIMINGS.look_every.0).await;
-    loop {
-        let pause = TIMINGS.poll_part_every.max(env.since(asked) / TIMINGS.looks_per_age);
-        let next = env.now() + pause.min(TIMINGS.look_every.1).max(view.bucket.slow_poll());
+        (sent, count) = (env.now(), missing.read(BTreeSet::len));
         if let Ok(Some(Output { result, .. })) = view.bucket.get_hint(&key).await {
             return result;
         }
-        env.sleep_until(next).await;
     }
 }
 
-/// Does the parts that the node of this `name` is asked for, until this is dropped.
-pub(super) async fn serve<Never>(view: &View, name: NodeId) -> Never {
-    if view.plan.may_be_asked(name.as_u64()) {
-        let (requests, env) = (&requests_to(view, name.as_u64()), view.bucket.env());
-        let (started, (shortest, longest)) = (env.now(), TIMINGS.look_every);
-        env.sleep(TIMINGS.quiet_for).await;
-        let next = |mut slot: Slot| async move {
-            loop {
-                match requests.read(slot).await {
-                    Ok(Some(request)) => return Some((request, slot.next())),
-                    Err(error) if error.is_damage() => slot = slot.next(),
-                    Ok(None) | Err(_) => {}
-                }
-                let pause = (env.since(started) / TIMINGS.looks_per_age).clamp(shortest, longest);
-                env.sleep(pause.max(view.bucket.slow_poll())).await;
-            }
-        };
-        // Everyone who asks for a part reads the same result, so it is made once.
-        let mut begun = BTreeSet::new();
-        let answer_if_new = |request: Request| {
-            let is_new = begun.insert((request.task, request.part.number));
-            OptionFuture::from(is_new.then(|| answer(view, request))).map(drop)
-        };
-        stream::unfold(Slot::FIRST, next).for_each_concurrent(PARTS_AT_ONCE, answer_if_new).await;
-    }
-    std::future::pending().await
+/// One node's work on the parts of others' tasks.
+pub(super) struct Helper<'a> {
+    view: &'a View,
+    name: NodeId,
+    /// Everyone who needs a part reads the same result, so it is made once.
+    begun: Mutex<BTreeSet<(TaskId, usize)>>,
+    turns: Semaphore,
 }
 
-/// A fault is not reported, since the node that asked will run the part itself and meet it too, or not.
-async fn answer(view: &View, Request { task, part }: Request) {
-    let (job, env, _reported) = (&view.job, view.bucket.env(), view.reports.take_part_in_hand());
-    if task.stage < job.stages()
-        && let Some(inputs) = view.inputs(task, Pace::Eager).await
-        && let started = env.now()
-        && let Ok(result) = view.plan.run(Assignment::new(view, task, Some(part), inputs)).await
-    {
-        let took_ms = env.since(started).as_millis() as u64;
-        let (key, output) = (
-            job.key().part(job.nonce, task, part.number),
-            Output { result, took_ms, ..Output::default() },
-        );
-        view.bucket.put_hint(&key, &output).await.ok();
+impl<'a> Helper<'a> {
+    pub(super) fn new(view: &'a View, name: NodeId) -> Helper<'a> {
+        Helper { view, name, begun: Mutex::default(), turns: Semaphore::new(PARTS_AT_ONCE) }
+    }
+
+    /// Does the parts that `deal` gives this node. The caller drops this if the task has ended.
+    pub(super) async fn help(&self, deal: &Deal) {
+        let is_ours = |Part { number, .. }: &Part| {
+            [deal.maker(*number), deal.beside.get(number).copied()].contains(&Some(self.name))
+                && self.begun.lock().insert((deal.task, *number))
+        };
+        let parts = deal.parts().filter(is_ours).map(|part| self.make(deal, part));
+        let parts = Vec::from_iter(parts);
+        if !parts.is_empty() {
+            // Many a task ends while its round is on the way.
+            let _ =
+                tokio::join!(biased; self.view.look(deal.task, Interest::Ending), join_all(parts));
+        }
+    }
+
+    /// A fault is not reported, since the node that waits will run the part itself and meet it too, or not.
+    async fn make(&self, deal: &Deal, part: Part) {
+        let (task, is_urgent) = (deal.task, deal.beside.get(&part.number) == Some(&self.name));
+        let (view, env) = (self.view, self.view.bucket.env());
+        let key = view.job.key().part(view.job.nonce, task, part.number);
+        let _turn = self.turns.acquire().await;
+        let _reported = view.reports.take_part_in_hand();
+        if let Some(inputs) = view.inputs(task, Pace::Eager).await
+            && let started = env.now()
+            && let assignment = Assignment::new(view, task, Some(part), inputs)
+            && let Ok(result) = view.plan.run(Assignment { is_urgent, ..assignment }).await
+        {
+            let took_ms = env.since(started).as_millis() as u64;
+            view.bucket.put_hint(&key, &Output { result, took_ms, ..Output::default() }).await.ok();
+        }
     }
 }

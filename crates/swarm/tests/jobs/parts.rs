@@ -11,7 +11,7 @@ use std::time::Duration;
 use apiary_bucket::Bucket;
 use apiary_bucket::sim::{Link, Profile, SimStore, Site};
 use apiary_swarm::jobs::{
-    Activity, Assignment, Fault, Input, Jobs, Kind, Plan, Runner, Spec, Stage, TaskId,
+    Activity, Assignment, Fault, Input, Jobs, Kind, PROMISE, Plan, Runner, Spec, Stage, TaskId,
 };
 use apiary_swarm::{Member, MemberConfig};
 use async_trait::async_trait;
@@ -120,7 +120,7 @@ impl Plan for Scan {
         if task.stage == 0 { TILES as u64 * TILE_MB * MB } else { 0 }
     }
 
-    async fn parts(&self, task: TaskId) -> Vec<Option<u64>> {
+    fn parts(&self, task: TaskId) -> Vec<Option<u64>> {
         let tiles = (0..TILES).filter(|_| task.stage == 0 && self.0.has_parts);
         let holders = tiles.map(|tile| Some(self.0.ids()[self.0.holder(task.index, tile)]));
         BTreeSet::from_iter(holders).into_iter().collect()
@@ -136,8 +136,8 @@ impl Plan for Scan {
 
     async fn activity(&self) -> Option<Activity> {
         let mut activity = *self.1.lock();
-        // A real node counts bytes as they arrive, and a stalled one has dozens of ranges under way.
-        if self.0.has_stalled() {
+        // A real node counts bytes as they arrive, and one that fetches for stalled cards has dozens of ranges under way.
+        if self.0.do_cards_stall.load(Relaxed) {
             activity.transferred_bytes = self.0.bulk.bulk_bytes();
         }
         Some(activity)
@@ -256,4 +256,5 @@ async fn a_tile_whose_two_cards_have_stalled_is_fetched_about_once() {
     let holders = tasks.flat_map(|task| (0..TILES).map(move |it| holder(task, it, sheds, nodes)));
     let on_both_mb = 3 * TILE_MB * holders.filter(|&it| stalls(it, sheds)).count() as u64;
     assert!((on_both_mb..on_both_mb * 5 / 4).contains(&outcome.fetched_mb));
+    assert!(outcome.wait < PROMISE, "{outcome:?}");
 }
