@@ -52,7 +52,7 @@ struct ClusterArgs {
     /// How many nodes to start
     #[arg(long, default_value_t = 3)]
     nodes: usize,
-    /// How the store behaves: direct, near, jittery, rural, rural-queued, stale, r2 or hostile
+    /// How the store behaves: direct, near, jittery, rural, rural-queued, rural-tls, stale, r2 or hostile
     #[arg(long, default_value = "near")]
     profile: Profile,
     /// The loopback port of the control interface [default: any that is free]

@@ -5,7 +5,7 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use apiary_lab::proxy::{Bandwidth, Router};
+use apiary_lab::proxy::{Bandwidth, Connections, Router};
 use apiary_lab::rig::{PREFIX, s3_client};
 use apiary_lab::{Cut, Match, Outage, Profile, Rig, RigConfig, Scope, Stage, Verb};
 use futures::future::join_all;
@@ -439,4 +439,25 @@ async fn a_killed_store_comes_back_with_its_objects() {
     rig.start_store().await.unwrap();
 
     assert_eq!(read(&node(&rig, 1, "a"), "kept").await.unwrap(), b"mine");
+}
+
+#[tokio::test]
+async fn a_new_connection_costs_two_round_trips_and_an_idle_one_is_closed() {
+    let (round_trip, idle_limit) = (Duration::from_millis(300), Duration::from_secs(2));
+    let connections = Some(Connections { round_trip, idle_limit });
+    let rig = rig(Profile { connections, ..Profile::DIRECT }).await;
+    let at = ([127, 0, 0, 1], 0).into();
+    let (endpoint, certificate) = rig.proxy().open_tls_port_at(at, Some(0), "a").unwrap();
+    let trusted = object_store::Certificate::from_pem(certificate.as_bytes()).unwrap();
+    let options = object_store::ClientOptions::new().with_root_certificate(trusted);
+    let store = s3_client(&endpoint).with_client_options(options).build().unwrap();
+    rig.proxy().take_record();
+
+    for (pause, round_trips, opened) in [(0, 3, 1), (0, 1, 0), (5, 3, 1)] {
+        sleep(Duration::from_secs(pause)).await;
+        let started = Instant::now();
+        store.put(&"key".into(), "1".into()).await.unwrap();
+        assert!(started.elapsed() > round_trip * round_trips - Duration::from_millis(10));
+        assert_eq!(rig.proxy().take_record().openings.len(), opened);
+    }
 }

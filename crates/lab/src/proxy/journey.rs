@@ -14,7 +14,9 @@ use hyper::{Request, Response, StatusCode};
 use parking_lot::Mutex;
 use rand_chacha::ChaCha8Rng;
 use tokio::time::sleep;
+use tokio_rustls::TlsAcceptor;
 
+use super::connection::{Flights, Window, Windows};
 use super::counts::{Count, Label, key_class};
 use super::injection::{PORTAL, portal};
 use super::limits::{Link, PIECE_BYTES, Transfer};
@@ -38,6 +40,7 @@ pub(super) struct Port {
     pub(super) shared: Arc<Shared>,
     pub(super) node: Option<usize>,
     pub(super) site: Arc<Site>,
+    pub(super) tls: Option<TlsAcceptor>,
     pub(super) rng: Mutex<ChaCha8Rng>,
     pub(super) counts: Mutex<BTreeMap<Label, Count>>,
 }
@@ -47,11 +50,12 @@ impl Port {
     pub(super) async fn serve(
         self: Arc<Self>,
         request: Request<Incoming>,
+        windows: Windows,
     ) -> Result<Response<Body>> {
         let profile = self.shared.conditions.borrow().profile;
         let (head, body) = request.into_parts();
         let mut trip = OpenTrip::begin(&self.shared, self.node, &head);
-        let body = self.receive(body, &profile, &mut trip).await?;
+        let body = self.receive(body, &profile, &windows.up, &mut trip).await?;
         if head.uri.path() == PORTAL {
             return portal();
         }
@@ -77,7 +81,7 @@ impl Port {
         };
         self.wait_while(|now| now.blocks(&exchange, Cut::Replies)).await;
         let (head, body) = reply.into_parts();
-        Ok(Response::from_parts(head, self.send(body, &profile, trip).await))
+        Ok(Response::from_parts(head, self.send(body, &profile, &windows.down, trip).await))
     }
 
     /// Puts the request into the network, where its sender cannot call it back: it goes on though
@@ -175,11 +179,13 @@ impl Port {
         &self,
         body: Incoming,
         profile: &Profile,
+        window: &Window,
         trip: &mut OpenTrip,
     ) -> Result<Bytes> {
         let (bytes, mut transfer) = (body.size_hint().lower() as usize, None);
         if let Some(Bandwidth { up_mbit_per_s: speed, .. }) = profile.bandwidth {
-            transfer = Some(Transfer::begin(&self.site.up, speed, profile.link_queue, bytes).await);
+            let (queue, flights) = (profile.link_queue, Flights::within(window, profile));
+            transfer = Some(Transfer::begin(&self.site.up, speed, queue, bytes, flights).await);
         }
         let mut pieces = Body::new(body).into_data_stream();
         let mut whole = Vec::new();
@@ -193,13 +199,20 @@ impl Port {
         Ok(whole.into())
     }
 
-    async fn send(&self, body: Body, profile: &Profile, mut trip: OpenTrip) -> Body {
+    async fn send(
+        &self,
+        body: Body,
+        profile: &Profile,
+        window: &Window,
+        mut trip: OpenTrip,
+    ) -> Body {
         let bytes = body.size_hint().lower() as usize;
         let Some(Bandwidth { down_mbit_per_s: speed, .. }) = profile.bandwidth else {
             trip.received(bytes, bytes);
             return body;
         };
-        let transfer = Transfer::begin(&self.site.down, speed, profile.link_queue, bytes).await;
+        let (queue, flights) = (profile.link_queue, Flights::within(window, profile));
+        let transfer = Transfer::begin(&self.site.down, speed, queue, bytes, flights).await;
         if body.is_end_stream() {
             trip.received(0, 0);
             return body;

@@ -8,6 +8,8 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep_until};
 
+use super::connection::Flights;
+
 /// On a link with no queue, transfers take turns in pieces of this size, so a small one passes a large one.
 pub(super) const PIECE_BYTES: usize = 16 * 1024;
 
@@ -29,7 +31,7 @@ pub(super) struct Link {
 /// One request or reply on its way over a link.
 ///
 /// On a link with a queue it behaves as a TCP connection does once it has found its speed: it keeps
-/// an equal share of the queue filled. There is no slow start and no loss.
+/// an equal share of the queue filled. There is no loss, and slow start only if it has [`Flights`].
 pub(super) struct Transfer {
     link: Arc<Link>,
     bytes_per_s: f64,
@@ -39,6 +41,7 @@ pub(super) struct Transfer {
     /// What it has in the queue, and when the last of that will have passed.
     window_bytes: usize,
     window_ends: Instant,
+    flights: Option<Flights>,
 }
 
 impl Transfer {
@@ -48,6 +51,7 @@ impl Transfer {
         mbit_per_s: f64,
         queue: Duration,
         body_bytes: usize,
+        flights: Option<Flights>,
     ) -> Transfer {
         link.transfers.fetch_add(1, Ordering::Relaxed);
         let mut transfer = Transfer {
@@ -57,6 +61,7 @@ impl Transfer {
             bytes_left: HEADER_BYTES + body_bytes,
             window_bytes: 0,
             window_ends: Instant::now(),
+            flights,
         };
         if !queue.is_zero() {
             transfer.carry(HEADER_BYTES).await;
@@ -69,7 +74,14 @@ impl Transfer {
         while bytes > 0 {
             if self.window_bytes == 0 {
                 self.window_bytes = self.next_window(bytes);
-                self.window_ends = self.link.book(self.time_for(self.window_bytes));
+                if let Some(flights) = &mut self.flights {
+                    self.window_bytes = flights.allow(self.window_bytes).await;
+                }
+                let time = self.time_for(self.window_bytes);
+                self.window_ends = self.link.book(time);
+                if let Some(flights) = &mut self.flights {
+                    flights.note_passing(Instant::now().max(self.window_ends - time));
+                }
             }
             let step = bytes.min(self.window_bytes);
             (bytes, self.window_bytes) = (bytes - step, self.window_bytes - step);
@@ -99,6 +111,12 @@ impl Drop for Transfer {
 }
 
 impl Link {
+    /// Returns once a few packets with so many `bytes` have passed.
+    pub(super) async fn pass(&self, mbit_per_s: f64, bytes: usize) {
+        sleep_until(self.book(Duration::from_secs_f64(bytes as f64 * 8.0 / 1e6 / mbit_per_s)))
+            .await;
+    }
+
     fn book(&self, duration: Duration) -> Instant {
         let mut busy_until = self.busy_until.lock();
         let earliest = Instant::now() - CATCH_UP;
@@ -168,7 +186,7 @@ mod tests {
         let link = &Arc::default();
         let start = Instant::now();
         let send = |bytes| async move {
-            Transfer::begin(link, 8.0, Duration::ZERO, bytes).await.carry(bytes).await;
+            Transfer::begin(link, 8.0, Duration::ZERO, bytes, None).await.carry(bytes).await;
             start.elapsed().as_millis()
         };
         let (first, second, small) = tokio::join!(send(1_000_000), send(1_000_000), send(1_000));
@@ -182,7 +200,10 @@ mod tests {
         let send = |after_ms, bytes| async move {
             tokio::time::sleep(Duration::from_millis(after_ms)).await;
             let start = Instant::now();
-            Transfer::begin(link, 8.0, Duration::from_millis(250), bytes).await.carry(bytes).await;
+            Transfer::begin(link, 8.0, Duration::from_millis(250), bytes, None)
+                .await
+                .carry(bytes)
+                .await;
             start.elapsed().as_millis()
         };
         assert!(send(0, 0).await < 3);

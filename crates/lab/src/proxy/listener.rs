@@ -14,11 +14,14 @@ use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper_util::rt::TokioIo;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::Semaphore;
 use tokio::time::sleep;
 
+use super::connection::{Windows, shake_hands};
 use super::journey::Port;
+use super::trips::Opening;
 
 const IDLE_CHECK: Duration = Duration::from_secs(1);
 
@@ -59,20 +62,33 @@ pub(super) async fn listen(listener: TcpListener, port: Arc<Port>) {
         let permit = CONNECTIONS.free.acquire().await;
         let port = port.clone();
         tokio::spawn(async move {
-            serve(stream, port).await;
+            accept(stream, port).await.ok();
             drop(permit);
         });
     }
 }
 
-async fn serve(stream: TcpStream, port: Arc<Port>) {
-    let _ = stream.set_nodelay(true);
-    let used = AtomicBool::new(true);
+async fn accept(stream: TcpStream, port: Arc<Port>) -> std::io::Result<()> {
+    stream.set_nodelay(true)?;
+    if let Some(record) = &mut *port.shared.record.lock() {
+        record.openings.push(Opening { node: port.node, at: port.shared.upstream.now() });
+    }
+    let profile = port.shared.conditions.borrow().profile;
+    shake_hands(&port.site, &profile).await;
+    match &port.tls {
+        Some(tls) => serve(tls.accept(stream).await?, &port).await,
+        None => serve(stream, &port).await,
+    }
+    Ok(())
+}
+
+async fn serve(stream: impl AsyncRead + AsyncWrite + Unpin, port: &Arc<Port>) {
+    let (used, windows) = (AtomicBool::new(true), Windows::default());
     let service = service_fn(|request| {
         used.store(true, Ordering::Relaxed);
-        let port = port.clone();
+        let (port, windows) = (port.clone(), windows.clone());
         async move {
-            let mut reply = port.serve(request).await?;
+            let mut reply = port.serve(request, windows).await?;
             if CONNECTIONS.less_is_free_than(10) {
                 reply.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
             }
@@ -81,11 +97,17 @@ async fn serve(stream: TcpStream, port: Arc<Port>) {
     });
     let mut connection =
         pin!(http1::Builder::new().serve_connection(TokioIo::new(stream), service));
+    let mut idle_for = Duration::ZERO;
     loop {
         tokio::select! {
             _ = connection.as_mut() => return,
             () = sleep(IDLE_CHECK) => {
-                if !used.swap(false, Ordering::Relaxed) && CONNECTIONS.less_is_free_than(30) {
+                let is_idle = !used.swap(false, Ordering::Relaxed);
+                idle_for = if is_idle { idle_for + IDLE_CHECK } else { Duration::ZERO };
+                let connections = port.shared.conditions.borrow().profile.connections;
+                if connections.is_some_and(|it| idle_for >= it.idle_limit)
+                    || (is_idle && CONNECTIONS.less_is_free_than(30))
+                {
                     // A request that is still under way gets its answer first.
                     connection.as_mut().graceful_shutdown();
                 }

@@ -2,7 +2,7 @@
 //!
 //! A request passes these in order, and `journey.rs` is the same list as code:
 //!
-//! 1. its site's uplink, and any [`Cut`] of requests;
+//! 1. the handshakes of its connection, if that is new, its site's uplink, and any [`Cut`] of requests;
 //! 2. half of its latency, after which an [`Outage`], a [`NotFound`], throttling, a busy key or
 //!    bad luck may refuse it;
 //! 3. a late write's delay, and any [`Trap`] set before the store;
@@ -18,6 +18,7 @@
 //! The seed fixes the luck of each node's first, second, third... request. It does not fix the order
 //! in which real processes send them, so it makes runs alike and not identical.
 
+mod connection;
 mod counts;
 mod hot_keys;
 mod injection;
@@ -44,18 +45,20 @@ use rand_chacha::ChaCha8Rng;
 use serde::{Deserialize, Serialize};
 use tokio::runtime::{Handle, Runtime};
 use tokio::sync::watch;
+use tokio_rustls::TlsAcceptor;
 
+use self::connection::Tls;
 pub use self::counts::{Count, Counts, Label, key_class};
 use self::injection::Injections;
 pub use self::injection::{Injection, Struck};
 use self::journey::{Port, Site};
 use self::limits::{BusyKeys, Throttle};
-pub use self::profile::{Bandwidth, Latency, Profile};
+pub use self::profile::{Bandwidth, Connections, Latency, Profile};
 pub use self::request::{Exchange, Match, Scope, StoreVisit, Verb};
 pub use self::router::Router;
 use self::trap::Rules;
 pub use self::trap::{Stage, Trap, Watch};
-pub use self::trips::Trip;
+pub use self::trips::{Opening, Record, Trip};
 pub use self::upstream::Target;
 use self::upstream::Upstream;
 
@@ -142,8 +145,8 @@ struct Shared {
     rules: Arc<Rules>,
     injections: Injections,
     store_lag: Mutex<StoreLag>,
-    /// Those that have ended, if they are being recorded.
-    trips: Mutex<Option<Vec<Trip>>>,
+    /// None until it is first asked for.
+    record: Mutex<Option<Record>>,
 }
 
 impl Shared {
@@ -198,7 +201,7 @@ impl Proxy {
                 rules: Arc::default(),
                 injections: Injections::default(),
                 store_lag: Mutex::default(),
-                trips: Mutex::default(),
+                record: Mutex::default(),
             }),
             seed,
             sites: Mutex::default(),
@@ -217,6 +220,28 @@ impl Proxy {
 
     /// The same as [`Proxy::open_port`], at an address of the caller's choice.
     pub fn open_port_at(&self, at: SocketAddr, node: Option<usize>, site: &str) -> Result<String> {
+        self.open(at, node, site, None)
+    }
+
+    /// The same with TLS. It also returns the certificate that a client must trust, in PEM.
+    pub fn open_tls_port_at(
+        &self,
+        at: SocketAddr,
+        node: Option<usize>,
+        site: &str,
+    ) -> Result<(String, String)> {
+        let Tls { acceptor, certificate } = Tls::at(at.ip())?;
+        Ok((self.open(at, node, site, Some(acceptor))?, certificate))
+    }
+
+    fn open(
+        &self,
+        at: SocketAddr,
+        node: Option<usize>,
+        site: &str,
+        tls: Option<TlsAcceptor>,
+    ) -> Result<String> {
+        let scheme = if tls.is_some() { "https" } else { "http" };
         let site = (self.sites.lock().entry(site.to_owned()))
             .or_insert_with(|| {
                 Arc::new(Site { name: site.into(), up: Arc::default(), down: Arc::default() })
@@ -229,6 +254,7 @@ impl Proxy {
             shared: self.shared.clone(),
             node,
             site,
+            tls,
             rng: Mutex::new(rng),
             counts: Mutex::default(),
         });
@@ -237,7 +263,7 @@ impl Proxy {
         // A burst of connections beyond the default backlog would wait a second to be tried again.
         rustix::net::listen(&socket, 4_096)?;
         socket.set_nonblocking(true)?;
-        let url = format!("http://{}", socket.local_addr()?);
+        let url = format!("{scheme}://{}", socket.local_addr()?);
         let _runtime = self.handle.enter();
         tokio::spawn(listener::listen(tokio::net::TcpListener::from_std(socket)?, port.clone()));
         ports.push(port);
@@ -325,9 +351,14 @@ impl Proxy {
         self.shared.rules.watch(requests)
     }
 
-    /// Returns the trips that have ended since the last call. The first call begins to record them.
+    /// Returns the trips and the new connections since the last call. The first call begins to record them.
+    pub fn take_record(&self) -> Record {
+        self.shared.record.lock().replace(Record::default()).unwrap_or_default()
+    }
+
+    /// The same without the connections.
     pub fn take_trips(&self) -> Vec<Trip> {
-        self.shared.trips.lock().replace(Vec::new()).unwrap_or_default()
+        self.take_record().trips
     }
 
     /// The traffic so far.

@@ -21,6 +21,8 @@ pub struct Profile {
     /// How long the queue at that link can grow. Large transfers fill it, and every request and
     /// reply waits in it. With none, transfers take turns and a small one hardly waits.
     pub link_queue: Duration,
+    /// What connections cost, if they are not free.
+    pub connections: Option<Connections>,
     /// A listing shows the bucket as it was this long ago.
     pub listing_lag: Duration,
     /// Added to the latency of each page of a listing.
@@ -45,6 +47,15 @@ pub enum Latency {
     LogNormal { median: Duration, p99: Duration },
 }
 
+/// Connections as TCP and TLS have them. Their slow start needs a [`Bandwidth`].
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Connections {
+    /// The part of the latency that is distance. No request is quicker, and a new connection takes two.
+    pub round_trip: Duration,
+    /// The store closes a connection that has had no request for this long.
+    pub idle_limit: Duration,
+}
+
 /// The speed of a site's link.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Bandwidth {
@@ -60,6 +71,7 @@ impl Profile {
         latency: Latency::Uniform { least: Duration::ZERO, most: Duration::ZERO },
         bandwidth: None,
         link_queue: Duration::ZERO,
+        connections: None,
         listing_lag: Duration::ZERO,
         listing_delay: Duration::ZERO,
         refused_share: 0.0,
@@ -101,6 +113,15 @@ impl Profile {
     pub const RURAL_QUEUED: Profile =
         Profile { link_queue: Duration::from_millis(250), ..Profile::RURAL };
 
+    /// The same, with handshakes, slow start, and a store that closes idle connections.
+    pub const RURAL_TLS: Profile = Profile {
+        connections: Some(Connections {
+            round_trip: Duration::from_millis(60),
+            idle_limit: Duration::from_secs(20),
+        }),
+        ..Profile::RURAL_QUEUED
+    };
+
     /// A nearby store whose listings are old and slow.
     pub const STALE: Profile = Profile {
         listing_lag: Duration::from_secs(10),
@@ -125,8 +146,9 @@ impl Profile {
     pub(super) fn draw(&self, verb: Verb, rng: &mut impl Rng) -> Luck {
         let [refused, lost, silent, late] = rng.random::<[f64; 4]>();
         let delay = if verb == Verb::List { self.listing_delay } else { Duration::ZERO };
+        let distance = self.connections.map_or(Duration::ZERO, |it| it.round_trip);
         Luck {
-            one_way: (self.latency.draw(rng) + delay) / 2,
+            one_way: (self.latency.draw(rng).max(distance) + delay) / 2,
             refused: refused < self.refused_share,
             held_back: (verb.writes() && late < self.late_write_share)
                 .then_some(self.late_write_delay),
@@ -146,11 +168,12 @@ impl FromStr for Profile {
             "jittery" => Profile::JITTERY,
             "rural" => Profile::RURAL,
             "rural-queued" => Profile::RURAL_QUEUED,
+            "rural-tls" => Profile::RURAL_TLS,
             "stale" => Profile::STALE,
             "r2" => Profile::R2,
             "hostile" => Profile::HOSTILE,
             _ => anyhow::bail!(
-                "no profile {name:?}: there are direct, near, jittery, rural, rural-queued, stale, r2 and hostile"
+                "no profile {name:?}: there are direct, near, jittery, rural, rural-queued, rural-tls, stale, r2 and hostile"
             ),
         })
     }

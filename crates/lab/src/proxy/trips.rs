@@ -43,6 +43,24 @@ impl Trip {
     }
 }
 
+/// A connection that was opened, whether or not it ever carried a request.
+#[derive(Clone, Copy, Debug)]
+pub struct Opening {
+    /// The node that opened it, or none for a guest.
+    pub node: Option<usize>,
+    /// When it began to.
+    pub at: Duration,
+}
+
+/// What the proxy has seen since it was last asked.
+#[derive(Debug, Default)]
+pub struct Record {
+    /// The trips that have ended.
+    pub trips: Vec<Trip>,
+    /// The new connections, oldest first.
+    pub openings: Vec<Opening>,
+}
+
 /// A trip that is under way. It is recorded when it is dropped, if trips are being recorded.
 pub(super) struct OpenTrip {
     shared: Arc<Shared>,
@@ -51,7 +69,7 @@ pub(super) struct OpenTrip {
 
 impl OpenTrip {
     pub(super) fn begin(shared: &Arc<Shared>, node: Option<usize>, head: &Parts) -> OpenTrip {
-        let is_recorded = shared.trips.lock().is_some();
+        let is_recorded = shared.record.lock().is_some();
         let trip = is_recorded.then(|| {
             let (operation, now) = (Operation::decode(head, &[]), shared.upstream.now());
             let range = head.headers.get(RANGE).and_then(|range| range.to_str().ok());
@@ -89,8 +107,8 @@ impl Drop for OpenTrip {
         if !trip.is_answered {
             trip.ended = self.shared.upstream.now();
         }
-        if let Some(trips) = &mut *self.shared.trips.lock() {
-            trips.push(trip);
+        if let Some(record) = &mut *self.shared.record.lock() {
+            record.trips.push(trip);
         }
     }
 }

@@ -47,6 +47,8 @@ pub struct NodeConfig {
     pub caged: bool,
     /// Whether it also serves the Postgres protocol, at [`Node::postgres_address`].
     pub postgres: bool,
+    /// Whether it reaches the store by TLS. It also does if the rig's first profile charges for connections.
+    pub tls: bool,
     /// Where it serves HTTP, if not on the rig's loopback address.
     #[serde(skip)]
     pub listen: Option<SocketAddr>,
@@ -140,7 +142,7 @@ fn is_running(process: &mut Child) -> bool {
 impl Node {
     pub(super) fn new(
         index: usize,
-        config: NodeConfig,
+        mut config: NodeConfig,
         rig: &RigConfig,
         yard: Arc<Yard>,
         proxy: &Proxy,
@@ -158,7 +160,15 @@ impl Node {
                 yard.address(0),
             ),
         };
-        let store_endpoint = proxy.open_port_at(way_in, Some(index), &site)?;
+        let store_endpoint = if config.tls || rig.profile.connections.is_some() {
+            let (endpoint, certificate) = proxy.open_tls_port_at(way_in, Some(index), &site)?;
+            let trusted = dir.join("store.pem");
+            fs::write(&trusted, certificate)?;
+            config = config.env("SSL_CERT_FILE", &trusted.to_string_lossy());
+            endpoint
+        } else {
+            proxy.open_port_at(way_in, Some(index), &site)?
+        };
         Ok(Node {
             index,
             address,

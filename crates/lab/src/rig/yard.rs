@@ -61,8 +61,8 @@ impl Yard {
 
     /// Makes the command's process one of those that are swept away.
     pub(super) fn adopt(&self, command: &mut Command) -> Result<()> {
-        for name in ["http_proxy", "HTTP_PROXY", "all_proxy", "ALL_PROXY"] {
-            command.env_remove(name);
+        for name in ["http_proxy", "https_proxy", "all_proxy"] {
+            command.env_remove(name).env_remove(name.to_uppercase());
         }
         command.stdin(Stdio::null()).process_group(self.anchor.id().try_into()?);
         Ok(())

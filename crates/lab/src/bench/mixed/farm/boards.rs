@@ -17,7 +17,7 @@ use serde_json::{Value, json};
 use super::cost::{Trips, Waiting};
 use super::downloads::Download;
 use crate::bench::fleet::traffic::kind_of;
-use crate::proxy::{Count, Label, Latency, Trip};
+use crate::proxy::{Count, Label, Latency, Record, Trip};
 use crate::rig::Node;
 use crate::{Counts, NodeConfig, Outage, Profile, Rig};
 
@@ -148,7 +148,7 @@ pub(super) struct Boards {
     /// Whether each board is also held to one of those, which needs no control group.
     pins: bool,
     state: Mutex<State>,
-    trips: Mutex<Vec<Trip>>,
+    record: Mutex<Record>,
 }
 
 #[derive(Default)]
@@ -164,15 +164,16 @@ impl Hardware {
     pub(super) fn board(&self, node: &NodeConfig, shed: usize, number: usize) -> NodeConfig {
         let node = node.clone().sized(self.threads, self.memory, self.cache_size);
         let node = node.site(&format!("shed-{shed}"));
-        NodeConfig { caged: true, ..node.env(NAME, &name(shed, number)) }
+        let tls = self.profile.connections.is_some();
+        NodeConfig { caged: true, tls, ..node.env(NAME, &name(shed, number)) }
     }
 }
 
 impl Boards {
     /// Takes over the nodes that have been launched in `rig`, and returns once they serve.
     pub(super) async fn of(rig: Rig, hardware: Hardware, first: usize, pins: bool) -> Result<Self> {
-        let (state, trips) = Default::default();
-        let boards = Boards { rig, hardware, first, cores: own_cores()?, pins, state, trips };
+        let (state, record) = Default::default();
+        let boards = Boards { rig, hardware, first, cores: own_cores()?, pins, state, record };
         boards.until_ready().await?;
         Ok(boards)
     }
@@ -205,21 +206,24 @@ impl Boards {
                 nodes.iter().filter(|node| node.has_ended()).try_for_each(|node| node.launch())?;
                 self.until_ready().await?;
             }
-            Order::TakeTrips => *self.trips.lock() = proxy.take_trips(),
+            Order::TakeTrips => *self.record.lock() = proxy.take_record(),
             Order::LargestDownloads => {
-                return Ok(json!(Download::largest_among(&self.trips.lock())));
+                return Ok(json!(Download::largest_among(&self.record.lock().trips)));
             }
             Order::CountsByKind => {
-                let counts = Counts::from_iter(self.trips.lock().iter().map(count_by_kind));
+                let counts = Counts::from_iter(self.record.lock().trips.iter().map(count_by_kind));
                 return Ok(json!(listed(&counts)));
             }
             Order::OwnCosts(waits) => {
-                let trips = self.trips.lock();
-                let trips = Trips::of(&trips);
-                return Ok(waits.iter().map(|wait| json!(trips.own_cost(wait))).collect());
+                let record = self.record.lock();
+                let trips = Trips::of(&record.trips);
+                let cost = |wait| trips.own_cost(wait).with_connections(&record.openings, wait);
+                return Ok(waits.iter().map(|wait| json!(cost(wait))).collect());
             }
             Order::HelpersCosts { waits, jobs } => {
-                return Ok(json!(Trips::of(&self.trips.lock()).helpers_costs(&waits, &jobs)));
+                return Ok(json!(
+                    Trips::of(&self.record.lock().trips).helpers_costs(&waits, &jobs)
+                ));
             }
         }
         Ok(Value::Null)
@@ -299,8 +303,8 @@ impl Boards {
 
     /// For each of `waits`, a line for each request of its board, among the trips that were last taken.
     pub(super) fn trace(&self, waits: &[Waiting]) -> Vec<String> {
-        let trips = self.trips.lock();
-        let trips = Trips::of(&trips);
+        let record = self.record.lock();
+        let trips = Trips::of(&record.trips);
         waits.iter().map(|wait| trips.trace(wait)).collect()
     }
 }

@@ -18,7 +18,7 @@ use wildmatch::WildMatch;
 use crate::Verb;
 use crate::bench::history::to_parquet;
 use crate::bench::users::Visit;
-use crate::proxy::Trip;
+use crate::proxy::{Opening, Trip};
 
 /// Keys that no query waits for. Any other counts, so that a new kind of object is not overlooked.
 const HOUSEKEEPING: [&str; 10] = [
@@ -42,6 +42,8 @@ pub(super) struct Cost {
     pub(super) rounds: u64,
     /// Requests of the asked node. A copy that is sent while the first is under way does not count.
     pub(super) requests: u64,
+    /// The connections that the asked node opened, for whatever purpose.
+    pub(super) connections: u64,
     /// These include copies, and the other nodes of a job.
     pub(super) bytes_down: u64,
     pub(super) bytes_up: u64,
@@ -187,6 +189,13 @@ impl Cost {
         let rounds = path.len() as u64;
         let critical_path = path.iter().rev().map(|it| describe(it, trips[0].began)).collect();
         Cost { requests: requests.len() as u64, rounds, critical_path, ..cost }
+    }
+
+    pub(super) fn with_connections(self, openings: &[Opening], wait: &Waiting) -> Cost {
+        let position = |time| openings.partition_point(|it| it.at < time);
+        let meanwhile = &openings[position(wait.during.start)..position(wait.during.end)];
+        let connections = meanwhile.iter().filter(|it| it.node == Some(wait.node)).count() as u64;
+        Cost { connections, ..self }
     }
 
     pub(super) fn add_bytes_of(&mut self, helpers: Cost) {

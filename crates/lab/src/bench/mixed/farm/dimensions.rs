@@ -90,7 +90,7 @@ impl Dimensions {
             ),
             dimension(
                 "a board's share of a link",
-                hardware.profile == Profile::RURAL_QUEUED
+                [Profile::RURAL_QUEUED, Profile::RURAL_TLS].contains(&hardware.profile)
                     && (args.scaled_links || is_like(f64::from(*boards), TRUE_BOARDS_PER_SHED)),
                 format!(
                     "each is {} {boards} boards",

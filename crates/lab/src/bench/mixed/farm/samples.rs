@@ -74,8 +74,7 @@ pub(super) fn median(values: impl Iterator<Item = f64>) -> f64 {
     values.get(values.len().saturating_sub(1) / 2).copied().unwrap_or(f64::NAN)
 }
 
-pub(super) const COLUMNS: &str =
-    "  n  wait s     max  idle s  rounds  least  requests   MB down     least  ledger   MB up";
+pub(super) const COLUMNS: &str = "  n  wait s     max  idle s  rounds  least  new conn  requests   MB down     least  ledger   MB up";
 
 /// Medians of some samples, under [`COLUMNS`].
 pub(super) fn row(samples: &[&Sample]) -> String {
@@ -86,13 +85,14 @@ pub(super) fn row(samples: &[&Sample]) -> String {
         false => ' ',
     };
     format!(
-        "{:3} {:7.2} {:7.2} {:7.0} {:7} {:6} {:9} {:9.2} {:9.3} {:7.2} {:7.2} {}{}{}",
+        "{:3} {:7.2} {:7.2} {:7.0} {:7} {:6} {:9} {:9} {:9.2} {:9.3} {:7.2} {:7.2} {}{}{}",
         samples.len(),
         of(|it| it.wait_s),
         samples.iter().map(|it| it.wait_s).fold(0.0, f64::max),
         of(|it| it.idle_s),
         of(|it| it.cost.rounds as f64),
         of(|it| it.least.rounds as f64),
+        of(|it| it.cost.connections as f64),
         of(|it| it.cost.requests as f64),
         of(|it| it.cost.bytes_down as f64) / 1e6,
         median(least_bytes) / 1e6,
