@@ -44,6 +44,8 @@ const KEYS_PER_DELETION: usize = 250;
 /// A larger burst of urgent reads waits for the link more than for the store, and copies would slow it.
 const DOUBLED_READS_AT_ONCE: usize = 48;
 const EARLY_HEDGES_AT_ONCE: usize = 64;
+/// About the reads that a process has under way at once for a light query, with their copies.
+const OPENED_AHEAD: usize = 40;
 /// A little more than a rural link carries in one round trip.
 const WHOLE_LINK_WINDOW_BYTES: u64 = 2 << 20;
 
@@ -337,6 +339,17 @@ impl Bucket {
         self.shared.backend.keep_connections(count);
     }
 
+    /// Says that a person's query is about to make many reads. If connections take long to open, some are opened now.
+    pub fn expect_reads(&self) {
+        if let Some(pool) = self.shared.costly_connections()
+            && !self.is_near()
+            && self.slowness().is_none()
+        {
+            let _runtime = self.shared.runtime.enter();
+            pool.open_ahead(crate::knob("AHEAD", OPENED_AHEAD as f64) as usize);
+        }
+    }
+
     pub(crate) fn idle_connections(&self) -> Option<usize> {
         *self.shared.idle_connections.lock()
     }
@@ -513,9 +526,9 @@ impl Bucket {
         let mut listing = Listing::of(Span { folder, after, before, token: None });
         while let Some(span) = listing.rest.take().map(Arc::new) {
             let asked = span.clone();
-            let page = self.request(Verb::List, 0, move |shared| {
+            let page = self.request(Verb::List, 0, move |shared, line| {
                 let asked = asked.clone();
-                async move { shared.backend.list(&asked).await }
+                async move { shared.backend.list(&asked, line).await }
             });
             visit(listing.take(&span, page.await?)?);
         }
@@ -546,7 +559,7 @@ impl Bucket {
         for page in keys.chunks(KEYS_PER_DELETION) {
             self.unless_away()?;
             let page: Arc<[String]> = page.into();
-            self.request(Verb::Delete, 0, move |shared| {
+            self.request(Verb::Delete, 0, move |shared, _| {
                 let page = page.clone();
                 async move { shared.backend.delete(&page).await }
             })

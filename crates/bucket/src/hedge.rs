@@ -8,16 +8,20 @@
 //! There are two exceptions. A round of [urgent](crate::Bucket::urgent) reads waits for its slowest, so on a
 //! store with a long tail each is [copied early](Haste). And an upload is
 //! never copied while it may be moving, since the copy would take half of its bandwidth.
+//!
+//! A request's time counts from when it has a [connection](crate::connections), and only one of its attempts waits for one.
 
 use std::collections::VecDeque;
 use std::future::Future;
 use std::ops::Range;
 use std::time::Duration;
 
-use futures::StreamExt;
+use futures::future::{Fuse, FusedFuture};
 use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 use serde::{Deserialize, Serialize};
 
+use crate::connections::{Line, OVERDUE_AFTER};
 use crate::pacing::Progress;
 use crate::{Env, Error, Result, Verb};
 
@@ -218,39 +222,47 @@ pub(crate) struct Schedule {
 impl Schedule {
     /// How long to wait before another copy, once so many are `unanswered`.
     fn wait_with(self, unanswered: usize) -> Duration {
-        // Each unanswered copy triples the wait, so a store that hangs gets only a few.
-        let usual = self.hedge_after * 3u32.pow(unanswered.saturating_sub(1) as u32);
         let early = self.haste.and_then(|(haste, median)| {
             Some(median.mul_f64(*haste.waits().get(unanswered.checked_sub(1)?)?))
         });
-        early.unwrap_or(usual).min(usual)
+        early.unwrap_or(Duration::MAX).min(self.usual_wait_with(unanswered))
+    }
+
+    /// The same without haste. Each unanswered copy triples the wait, so a store that hangs gets only a few.
+    fn usual_wait_with(self, unanswered: usize) -> Duration {
+        self.hedge_after * 3u32.pow(unanswered.saturating_sub(1) as u32)
     }
 }
 
 /// The answer to a request.
-pub(crate) struct Answered<T> {
+pub(crate) struct Answered<T, F> {
     pub(crate) value: T,
     /// The time from the first attempt to the answer, unless a failure spoilt the measurement.
     pub(crate) took: Option<Duration>,
+    /// The attempts that are still under way.
+    pub(crate) losers: FuturesUnordered<F>,
 }
 
 /// Makes attempts until one answers, one fails for good, or time is up. Attempts that are given up
-/// may still reach the store.
-pub(crate) async fn persist<T, F>(
+/// may still reach the store. `connect` is told whether the attempt is an early copy.
+pub(crate) async fn persist<T, C, F>(
     env: &Env,
     schedule: Schedule,
     least_wait: impl Fn() -> Duration,
     progress: Option<&Progress>,
-    mut attempt: impl FnMut() -> F,
-) -> Result<Answered<T>>
+    connect: impl Fn(bool) -> C,
+    mut attempt: impl FnMut(Option<Line>) -> F,
+) -> Result<Answered<T, F>>
 where
+    C: Future<Output = Result<Option<Line>>>,
     F: Future<Output = Result<T>>,
 {
     let started = env.now();
     let mut deadline = started + schedule.give_up_after;
-    let mut flying = FuturesUnordered::from_iter([attempt()]);
-    let mut next_attempt = started + schedule.wait_with(1);
-    let mut last_sent = started;
+    let mut connecting = std::pin::pin!(connect(false).fuse());
+    let mut flying = FuturesUnordered::new();
+    let mut next_attempt = started + OVERDUE_AFTER;
+    let (mut first_sent, mut last_sent) = (None, started);
     let mut backoff = FIRST_BACKOFF;
     let (mut failure, mut last_failed) = (None, None);
     let mut is_moving = false;
@@ -258,25 +270,30 @@ where
         // An upload that is moving may go on past the deadline.
         let wake =
             if std::mem::take(&mut is_moving) { next_attempt } else { next_attempt.min(deadline) };
-        tokio::select! {
+        let error = tokio::select! {
             biased;
             Some(outcome) = flying.next() => match outcome {
                 Ok(value) => {
-                    let took = failure.is_none().then(|| env.since(started));
-                    return Ok(Answered { value, took });
+                    let took = first_sent.filter(|_| failure.is_none()).map(|it| env.since(it));
+                    return Ok(Answered { value, took, losers: flying });
                 }
-                Err(error) if error.is_transient() => {
-                    (failure, last_failed) = (Some(error), Some(env.now()));
-                    next_attempt = env.now() + env.jitter(backoff);
-                    backoff = LONGEST_BACKOFF.min(backoff * 3);
+                Err(error) => error,
+            },
+            line = &mut connecting, if !connecting.is_terminated() => match line {
+                Ok(line) => {
+                    last_sent = env.now();
+                    first_sent.get_or_insert(last_sent);
+                    flying.push(attempt(line));
+                    next_attempt = last_sent + schedule.wait_with(flying.len());
+                    continue;
                 }
-                Err(error) => return Err(error),
+                Err(error) => error,
             },
             () = env.sleep_until(wake) => {
                 let last_moved = progress.and_then(|progress| progress.last_moved(env));
                 if let Some(moved) = last_moved {
                     // Only the first attempt puts off the deadline, or a store that refuses each would be tried for ever.
-                    if last_sent == started {
+                    if Some(last_sent) == first_sent {
                         deadline = moved + schedule.give_up_after;
                     }
                     let is_latest_flying = !flying.is_empty() && last_failed < Some(last_sent);
@@ -296,10 +313,19 @@ where
                     next_attempt = (last_sent + unusual).min(env.now() + LONGEST_HEDGE);
                     continue;
                 }
-                last_sent = env.now();
-                flying.push(attempt());
-                next_attempt = env.now() + schedule.wait_with(flying.len());
+                let overdue = last_sent + schedule.usual_wait_with(flying.len());
+                let is_early = schedule.haste.is_some() && !flying.is_empty() && env.now() < overdue;
+                connecting.set(connect(is_early).fuse());
+                next_attempt = if is_early { overdue } else { env.now() + OVERDUE_AFTER };
+                continue;
             }
+        };
+        if !error.is_transient() {
+            return Err(error);
         }
+        (failure, last_failed) = (Some(error), Some(env.now()));
+        connecting.set(Fuse::terminated());
+        next_attempt = env.now() + env.jitter(backoff);
+        backoff = LONGEST_BACKOFF.min(backoff * 3);
     }
 }

@@ -9,8 +9,9 @@ use bytes::Bytes;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use tokio::sync::{SemaphorePermit, oneshot};
 
-use crate::backend::{Condition, Download, Written, clamp};
+use crate::backend::{Condition, Download, Page, Written, clamp};
 use crate::bucket::{IfBusy, Precedence, Shared, Traffic};
+use crate::connections::{FIRST_WINDOW_BYTES, Line, Need, Pool};
 use crate::hedge::Haste;
 use crate::pacing::{Flow, Piece, Progress, Upload};
 use crate::{Bucket, Error, Object, Result, Verb, hedge};
@@ -29,6 +30,39 @@ const EMPTY_KEY: &str = "hints/_swarm/empty";
 const UNHURRIED_COPY_AFTER: Duration = Duration::from_millis(500);
 /// A rural link carries this many bytes in a second, and about a tenth of that without a queue.
 const LINK_BYTES_PER_SECOND: usize = 12 << 20;
+
+/// A copy that has lost keeps its connection, if its answer is small and comes within this time.
+const LOSERS_END_WITHIN: Duration = Duration::from_secs(1);
+
+/// What the store answers to one kind of request.
+pub(crate) trait Reply: Sized + Send + 'static {
+    /// Whether reading a second one costs less than a new connection does.
+    fn is_small(&self, _asked_bytes: usize) -> bool {
+        false
+    }
+
+    /// Reads what is left of it.
+    fn drain(self) -> impl Future<Output = ()> + Send {
+        async {}
+    }
+}
+
+impl Reply for () {}
+impl Reply for Page {}
+impl Reply for Written {}
+
+impl Reply for Option<Download> {
+    fn is_small(&self, asked_bytes: usize) -> bool {
+        let most_bytes = if asked_bytes == 0 { u64::MAX } else { asked_bytes as u64 };
+        self.as_ref().is_none_or(|it| it.size_bytes.min(most_bytes) <= FIRST_WINDOW_BYTES)
+    }
+
+    async fn drain(self) {
+        if let Some(download) = self {
+            download.body.count().await;
+        }
+    }
+}
 
 /// Counts so many bytes as awaited, until it is dropped.
 struct Awaited<'a>(&'a AtomicUsize, usize);
@@ -59,6 +93,28 @@ impl Shared {
         at_the_link
             .min(hedge::LONGEST_HEDGE / 2)
             .max(self.backpressure.slowness().unwrap_or_default() * 3)
+    }
+
+    /// The connections, if a new one takes long enough to matter beside a request.
+    pub(crate) fn costly_connections(&self) -> Option<&Arc<Pool>> {
+        let round_trip = || self.timings.lock().round_trip();
+        self.backend
+            .connections()
+            .filter(|it| it.handshake().is_some_and(|it| it * 4 > round_trip()))
+    }
+
+    /// Waits for the connection that an attempt is to go on.
+    async fn connect(&self, verb: Verb, body_bytes: usize, is_early: bool) -> Result<Option<Line>> {
+        // `object_store` lets nothing be passed along with a deletion, which finds its own.
+        let pool = self.backend.connections().filter(|_| verb != Verb::Delete);
+        let Some(pool) = pool else { return Ok(None) };
+        let reply_bytes = match verb {
+            Verb::Get => Some(body_bytes as u64).filter(|&it| it > 0),
+            Verb::List => None,
+            Verb::Put | Verb::Delete => Some(0),
+        };
+        let only_if_spare = is_early && self.costly_connections().is_some();
+        pool.take(Need { reply_bytes, only_if_spare }).await.map(Some)
     }
 
     /// The most haste for which an urgent request finds room. Keep the permit until it has been answered.
@@ -106,10 +162,10 @@ impl Bucket {
         let progress = Progress::default();
         let upload = Upload::new(bytes, &self.shared.pacer, self.flow(), &progress);
         let body_bytes = upload.bytes.len();
-        let attempt = move |shared: Arc<Shared>| {
+        let attempt = move |shared: Arc<Shared>, line| {
             let (key, upload) = (key.clone(), upload.clone());
             async move {
-                match shared.backend.put(&key, upload, condition).await? {
+                match shared.backend.put(&key, upload, condition, line).await? {
                     Written::Refused if condition == Condition::Always => {
                         Err(Error::Unavailable(format!("another request for {key} was in the way")))
                     }
@@ -244,9 +300,9 @@ impl Bucket {
         let mut rounds_left = ROUNDS;
         loop {
             let (key, asked) = (key.clone(), range.clone());
-            let start = self.request(Verb::Get, asked_bytes, move |shared| {
+            let start = self.request(Verb::Get, asked_bytes, move |shared, line| {
                 let (key, asked) = (key.clone(), asked.clone());
-                async move { shared.backend.get(&key, asked).await }
+                async move { shared.backend.get(&key, asked, line).await }
             });
             let Some(download) = start.await? else { return Ok(None) };
             rounds_left -= 1;
@@ -280,11 +336,11 @@ impl Bucket {
         &self,
         verb: Verb,
         body_bytes: usize,
-        attempt: impl Fn(Arc<Shared>) -> F + Send + Sync + 'static,
+        attempt: impl Fn(Arc<Shared>, Option<Line>) -> F + Send + Sync + 'static,
     ) -> Result<T>
     where
-        T: Send + 'static,
-        F: Future<Output = Result<T>> + Send,
+        T: Reply,
+        F: Future<Output = Result<T>> + Send + 'static,
     {
         self.request_with(verb, body_bytes, None, attempt).await
     }
@@ -294,11 +350,11 @@ impl Bucket {
         verb: Verb,
         body_bytes: usize,
         progress: Option<Progress>,
-        attempt: impl Fn(Arc<Shared>) -> F + Send + Sync + 'static,
+        attempt: impl Fn(Arc<Shared>, Option<Line>) -> F + Send + Sync + 'static,
     ) -> Result<T>
     where
-        T: Send + 'static,
-        F: Future<Output = Result<T>> + Send,
+        T: Reply,
+        F: Future<Output = Result<T>> + Send + 'static,
     {
         let (shared, is_bulk) = (self.shared.clone(), self.flow().is_some());
         let is_urgent = matches!(self.traffic, Traffic::Urgent | Traffic::Ahead);
@@ -324,21 +380,25 @@ impl Bucket {
             let (haste, _permit) = haste.flatten().unzip();
             schedule.haste = haste;
             let mut is_first = true;
-            let counted_attempt = || {
+            let counted_attempt = |line| {
                 let mut usage = shared.usage.lock();
                 usage.count(verb, 1);
                 usage.bytes_written += if verb == Verb::Put { body_bytes as u64 } else { 0 };
                 let is_first = std::mem::take(&mut is_first);
-                attempt(shared.clone()).inspect(move |outcome| {
+                let noting = shared.clone();
+                attempt(shared.clone(), line).inspect(move |outcome| {
                     if is_first {
-                        throttle.note(outcome.as_ref().is_err_and(Error::asks_to_slow_down));
+                        let is_refused = outcome.as_ref().is_err_and(Error::asks_to_slow_down);
+                        noting.backpressure.throttle.note(is_refused);
                     }
                 })
             };
             let (env, least_wait) =
                 (shared.clock.env(), || shared.least_wait_for_a_copy().max(patience));
+            let connect = |is_early| shared.connect(verb, body_bytes, is_early);
+            let progress = progress.as_ref();
             let answer =
-                hedge::persist(env, schedule, least_wait, progress.as_ref(), counted_attempt).await;
+                hedge::persist(env, schedule, least_wait, progress, connect, counted_attempt).await;
             if let Some(timing) = timing {
                 timing.finish();
             }
@@ -350,6 +410,12 @@ impl Bucket {
             if let Some(took) = answer.took.filter(|_| !matches!(haste, Some((Haste::Doubled, _))))
             {
                 shared.note_answer(verb, body_bytes, took, is_bulk);
+            }
+            let is_small = !answer.losers.is_empty() && answer.value.is_small(body_bytes);
+            if is_small && shared.costly_connections().is_some() {
+                let (env, losers) = (env.clone(), answer.losers);
+                let drain = losers.filter_map(|it| std::future::ready(it.ok())).for_each(T::drain);
+                shared.runtime.spawn(async move { env.timeout(LOSERS_END_WITHIN, drain).await });
             }
             Ok(answer.value)
         };

@@ -486,6 +486,7 @@ impl Engine {
             let behind_views = likely_behind_views(&self.tables, &source.needs);
             let likely =
                 BTreeSet::from_iter(source.needs.tables.keys().cloned().chain(behind_views));
+            likely.first().inspect(|_| self.bucket.expect_reads());
             let anticipate = permit.call(Anticipate(likely.iter().cloned().collect())).shared();
             let is_ordinary = doubts.is_some() && source.needs.is_of_the_present();
             let early = (is_ordinary && is_worth_planning_early(request, &likely))

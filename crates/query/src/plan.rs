@@ -45,6 +45,7 @@ impl Call for Anticipate {
     type Reply = ();
 
     async fn run(self, cx: Context) -> Result<()> {
+        self.0.first().inspect(|_| cx.resources().bucket.expect_reads());
         self.0.iter().for_each(|table| cx.resources().partials.anticipate(table));
         cx.resources().packs.refresh(self.0.iter()).await;
         Ok(())

@@ -2,24 +2,67 @@
 //!
 //! The HTTP client divides its time to connect among the addresses of one family. S3 gives up to eight, which would leave
 //! each less than a round trip by satellite. So a connection tries only two, and the next connection tries others.
+//! The name is looked up once for a whole burst of connections.
 
+use std::io;
 use std::net::SocketAddr;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::Arc;
+use std::task::{Context, Poll};
+use std::time::Duration;
 
-use reqwest::dns::{Addrs, Name, Resolve, Resolving};
+use futures::future::BoxFuture;
+use hyper_util::client::legacy::connect::dns::Name;
+use tokio::sync::Mutex;
+use tower_service::Service;
+
+use crate::{Env, Moment};
 
 const TRIED_PER_FAMILY: usize = 2;
+/// As long as S3's own records last.
+const REMEMBERED_FOR: Duration = Duration::from_secs(5);
 
-/// The system's resolver, with a count of the connections so far.
+/// The system's resolver, with its last answer.
+#[derive(Debug, Clone)]
+pub(super) struct FewAddresses {
+    env: Env,
+    last: Arc<Mutex<Last>>,
+}
+
 #[derive(Debug, Default)]
-pub(super) struct FewAddresses(AtomicUsize);
+struct Last {
+    /// For which name, and since when.
+    found: Option<(Name, Moment)>,
+    addresses: Vec<SocketAddr>,
+    connections: usize,
+}
 
-impl Resolve for FewAddresses {
-    fn resolve(&self, name: Name) -> Resolving {
-        let turn = self.0.fetch_add(1, Relaxed);
+impl FewAddresses {
+    pub(super) fn new(env: Env) -> FewAddresses {
+        FewAddresses { env, last: Arc::default() }
+    }
+}
+
+impl Service<Name> for FewAddresses {
+    type Response = std::vec::IntoIter<SocketAddr>;
+    type Error = io::Error;
+    type Future = BoxFuture<'static, io::Result<Self::Response>>;
+
+    fn poll_ready(&mut self, _: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Poll::Ready(Ok(()))
+    }
+
+    fn call(&mut self, name: Name) -> Self::Future {
+        let FewAddresses { env, last } = self.clone();
         Box::pin(async move {
-            let all = Vec::from_iter(tokio::net::lookup_host((name.as_str(), 0)).await?);
-            Ok(Box::new(to_try(all, turn).into_iter()) as Addrs)
+            let mut last = last.lock().await;
+            let is_fresh =
+                |(its, at): &(Name, Moment)| *its == name && env.since(*at) < REMEMBERED_FOR;
+            if !last.found.as_ref().is_some_and(is_fresh) {
+                last.addresses = tokio::net::lookup_host((name.as_str(), 0)).await?.collect();
+                last.found = Some((name, env.now()));
+            }
+            last.connections += 1;
+            Ok(to_try(last.addresses.clone(), last.connections - 1).into_iter())
         })
     }
 }

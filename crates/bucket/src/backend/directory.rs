@@ -21,6 +21,7 @@ use std::time::{Duration, SystemTime};
 use async_trait::async_trait;
 
 use super::{Backend, Condition, Download, Listed, Object, Page, Span, Written, clamp, mounts};
+use crate::connections::Line;
 use crate::pacing::Upload;
 use crate::store_clock::StoreClock;
 use crate::{Error, Result, is_hex};
@@ -210,17 +211,28 @@ impl Backend for Directory {
         format!("the directory {}", self.root.display())
     }
 
-    async fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Option<Download>> {
+    async fn get(
+        &self,
+        key: &str,
+        range: Option<Range<u64>>,
+        _: Option<Line>,
+    ) -> Result<Option<Download>> {
         let key = key.to_owned();
         Ok(self.blocking(move |directory| directory.read(&key, range)).await?.map(Download::from))
     }
 
-    async fn put(&self, key: &str, upload: Upload, condition: Condition) -> Result<Written> {
+    async fn put(
+        &self,
+        key: &str,
+        upload: Upload,
+        condition: Condition,
+        _: Option<Line>,
+    ) -> Result<Written> {
         let key = key.to_owned();
         self.blocking(move |directory| directory.write(&key, &upload.bytes, condition)).await
     }
 
-    async fn list(&self, span: &Span) -> Result<Page> {
+    async fn list(&self, span: &Span, _: Option<Line>) -> Result<Page> {
         let (span, mut lines) = (span.clone(), Vec::new());
         self.blocking(move |directory| {
             directory.walk(&span.folder, &span, &mut lines)?;

@@ -2,15 +2,18 @@
 //! time limits belong to [`Bucket`](crate::Bucket).
 
 mod addresses;
+mod dialer;
 mod directory;
+mod exchange;
 mod mounts;
-mod pools;
 mod replies;
 mod s3;
 mod signing;
+mod tls;
 
 use std::fmt::Debug;
 use std::ops::Range;
+use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -22,6 +25,7 @@ use futures::stream::BoxStream;
 pub(crate) use self::directory::Directory;
 pub(crate) use self::s3::S3;
 use crate::Result;
+use crate::connections::{Line, Pool};
 use crate::pacing::Upload;
 
 /// The most keys in one page of a listing, or in one deletion.
@@ -110,19 +114,31 @@ pub(crate) enum Written {
     Unproven,
 }
 
+/// A request may be given a `line` from its backend's [`connections`](Backend::connections).
 #[async_trait]
 pub(crate) trait Backend: Debug + Send + Sync + 'static {
     /// See [`Bucket::address`](crate::Bucket::address).
     fn address(&self) -> String;
 
     /// Reads `key`, or as much of `range` as lies inside it.
-    async fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Option<Download>>;
+    async fn get(
+        &self,
+        key: &str,
+        range: Option<Range<u64>>,
+        line: Option<Line>,
+    ) -> Result<Option<Download>>;
 
     /// Writes all of `upload` or nothing, durably.
-    async fn put(&self, key: &str, upload: Upload, condition: Condition) -> Result<Written>;
+    async fn put(
+        &self,
+        key: &str,
+        upload: Upload,
+        condition: Condition,
+        line: Option<Line>,
+    ) -> Result<Written>;
 
     /// As much of `span` as one request yields.
-    async fn list(&self, span: &Span) -> Result<Page>;
+    async fn list(&self, span: &Span, line: Option<Line>) -> Result<Page>;
 
     /// Deletes up to [`PAGE_KEYS`] keys, whether or not they exist.
     async fn delete(&self, keys: &[String]) -> Result<()>;
@@ -132,8 +148,15 @@ pub(crate) trait Backend: Debug + Send + Sync + 'static {
         Ok(())
     }
 
+    /// `None` if it has no use for them.
+    fn connections(&self) -> Option<&Arc<Pool>> {
+        None
+    }
+
     /// See [`Bucket::keep_connections`](crate::Bucket::keep_connections).
-    fn keep_connections(&self, _count: usize) {}
+    fn keep_connections(&self, count: usize) {
+        self.connections().inspect(|pool| pool.keep(count));
+    }
 }
 
 /// The part of `range` that lies inside an object of `size_bytes`.

@@ -15,58 +15,19 @@
 //! headers, and an encrypted bucket's ETags are not MD5s, which is why either will do. A header that
 //! the request had does not count, since a gateway may send those back.
 
-use std::sync::Arc;
-
 use bytes::Bytes;
 use chrono::{DateTime, Utc};
 use futures::TryStreamExt;
+use http::{HeaderMap, Method, StatusCode};
 use md5::{Digest, Md5};
-use object_store::ClientOptions;
-use object_store::client::{ClientConfigKey, HttpError, HttpErrorKind, HttpRequest, HttpResponse};
-use reqwest::header::HeaderMap;
-use reqwest::{Certificate, Client, Method, NoProxy, Proxy, StatusCode, redirect};
+use object_store::client::{HttpError, HttpErrorKind, HttpRequest, HttpResponse};
 
-use super::addresses::FewAddresses;
 use crate::pacing::Upload;
 
 /// Several times a full page of a listing.
 const MOST_XML_BYTES: usize = 8 << 20;
 
 pub(super) type Failure = Box<dyn std::error::Error + Send + Sync>;
-
-/// The client that `object_store` would make of `options`, but for following no redirect and trying few addresses.
-pub(super) fn client(options: &ClientOptions) -> Result<Client, Failure> {
-    use ClientConfigKey as Key;
-    let text = |key| options.get_config_value(&key);
-    let is_on = |key| {
-        text(key).is_some_and(|it| ["1", "true", "on", "yes", "y"].contains(&&*it.to_lowercase()))
-    };
-    let duration = |key| text(key).map(|it| humantime::parse_duration(&it)).transpose();
-    // There is no limit on the whole request, which would cut off a large file on a thin link.
-    let mut builder = Client::builder()
-        .redirect(redirect::Policy::none())
-        .user_agent(text(Key::UserAgent).unwrap_or_else(|| "apiary".into()))
-        .https_only(!is_on(Key::AllowHttp))
-        .danger_accept_invalid_certs(is_on(Key::AllowInvalidCertificates))
-        .pool_idle_timeout(duration(Key::PoolIdleTimeout)?)
-        .dns_resolver(Arc::new(FewAddresses::default()))
-        .http1_only()
-        .no_gzip()
-        .no_brotli()
-        .no_zstd()
-        .no_deflate();
-    if let Some(limit) = duration(Key::ConnectTimeout)? {
-        builder = builder.connect_timeout(limit);
-    }
-    if let Some(url) = text(Key::ProxyUrl) {
-        let excluded = text(Key::ProxyExcludes).and_then(|it| NoProxy::from_string(&it));
-        builder = builder.proxy(Proxy::all(url)?.no_proxy(excluded));
-        if let Some(pem) = text(Key::ProxyCaCertificate) {
-            builder = builder.add_root_certificate(Certificate::from_pem(pem.as_bytes())?);
-        }
-    }
-    Ok(builder.build()?)
-}
 
 /// What a request asks of the store.
 pub(super) enum Asked {

@@ -1,6 +1,7 @@
 //! A bucket on an S3-compatible store, through `object_store` with its own retries turned off.
 
 use std::ops::Range;
+use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -12,17 +13,20 @@ use object_store::list::{PaginatedListOptions, PaginatedListStore};
 use object_store::path::Path;
 use object_store::{GetOptions, ObjectStore, PutMode, PutOptions, RetryConfig};
 
-use super::pools::Pools;
+use super::dialer::Dialer;
+use super::exchange::{Client, Reserved};
 use super::replies::{Foreign, element};
-use super::signing::StoreTimeConnector;
+use super::signing::StoreTimeClient;
 use super::{Backend, Condition, Download, Listed, Object, Page, Span, Written};
+use crate::connections::{Line, Pool};
 use crate::pacing::Upload;
 use crate::store_clock::{StoreClock, machine_time};
 use crate::{Error, Result};
 
 #[derive(Debug)]
 pub(crate) struct S3 {
-    pools: Pools<AmazonS3>,
+    store: AmazonS3,
+    client: Client,
     /// What every key has before it in the store. It is empty, or ends with a slash.
     prefix: String,
     /// Directory buckets refuse to list from a given key.
@@ -58,7 +62,6 @@ impl S3 {
     ) -> Result<S3> {
         let misconfigured = |error: object_store::Error| Error::Misconfigured(error.to_string());
         let address = format!("s3://{bucket}/{prefix} at {}", endpoint(&builder));
-        let client = AmazonS3ConfigKey::Client;
         let builder = builder
             .with_bucket_name(bucket)
             .with_retry(RetryConfig { max_retries: 0, ..RetryConfig::default() });
@@ -72,19 +75,22 @@ impl S3 {
             .credentials()
             .clone();
         let region = builder.get_config_value(&AmazonS3ConfigKey::Region);
-        let connector = StoreTimeConnector {
+        let (env, setting) =
+            (clock.env(), |key| builder.get_config_value(&AmazonS3ConfigKey::Client(key)));
+        let dialer = Dialer::new(env.clone(), setting);
+        let client =
+            Client::new(env.clone(), dialer.map_err(|it| Error::Misconfigured(it.to_string()))?);
+        let connector = StoreTimeClient {
+            client: client.clone(),
             clock,
             credentials: credentials.clone(),
             region: region.unwrap_or_else(|| "us-east-1".into()),
             was_told: Default::default(),
         };
         let builder = builder.with_credentials(credentials).with_http_connector(connector);
-        let pools = Pools::new(|idle_for| {
-            let idle_timeout = client(ClientConfigKey::PoolIdleTimeout);
-            builder.clone().with_config(idle_timeout, idle_for).build().map_err(misconfigured)
-        })?;
+        let store = builder.build().map_err(misconfigured)?;
         let prefix = path(prefix)?.parts().map(|part| format!("{}/", part.as_ref())).collect();
-        Ok(S3 { pools, prefix, is_directory_bucket: bucket.ends_with("--x-s3"), address })
+        Ok(S3 { store, client, prefix, is_directory_bucket: bucket.ends_with("--x-s3"), address })
     }
 
     fn path(&self, key: &str) -> Result<Path> {
@@ -123,20 +129,25 @@ impl Backend for S3 {
         self.address.clone()
     }
 
-    async fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Option<Download>> {
+    async fn get(
+        &self,
+        key: &str,
+        range: Option<Range<u64>>,
+        line: Option<Line>,
+    ) -> Result<Option<Download>> {
         // S3 has no way to ask for no bytes. HEAD would do, but its 404 has no body to say why.
         let wants_no_bytes = range.as_ref().is_some_and(Range::is_empty);
         let range = if wants_no_bytes { Some(0..1) } else { range };
-        let (store, in_use) = self.pools.choose();
-        let (path, options) = (self.path(key)?, GetOptions::new().with_range(range.clone()));
-        let answer = match store.get_opts(&path, options).await {
+        let options = GetOptions::new().with_range(range.clone());
+        let options = options.with_extensions(Reserved::extensions(line));
+        let answer = match self.store.get_opts(&self.path(key)?, options).await {
             Ok(answer) => answer,
             // Any other 404 may be from a gateway, or about the bucket or the access key.
             Err(error) if says(&error, "NoSuchKey") => return Ok(None),
             // If not even its first byte is there, the object is empty, and can be asked for whole.
             Err(error) if range.is_some() && says(&error, "InvalidRange") => {
                 let is_empty = range.is_some_and(|range| range.start == 0);
-                return self.get(key, (!is_empty).then_some(0..0)).await;
+                return self.get(key, (!is_empty).then_some(0..0), None).await;
             }
             Err(error) => return Err(classify(error)),
         };
@@ -146,22 +157,24 @@ impl Backend for S3 {
             answer.bytes().await.map_err(classify)?;
             return Ok(Some(Object { bytes: Bytes::new(), size_bytes, last_modified }.into()));
         }
-        let body = answer.into_stream().map_err(move |error| {
-            let _until_the_body_is_dropped = &in_use;
-            classify(error)
-        });
+        let body = answer.into_stream().map_err(classify);
         Ok(Some(Download { size_bytes, last_modified, body: body.boxed() }))
     }
 
-    async fn put(&self, key: &str, upload: Upload, condition: Condition) -> Result<Written> {
+    async fn put(
+        &self,
+        key: &str,
+        upload: Upload,
+        condition: Condition,
+        line: Option<Line>,
+    ) -> Result<Written> {
         let mode = match condition {
             Condition::Always => PutMode::Overwrite,
             Condition::IfAbsent => PutMode::Create,
         };
-        let (store, _in_use) = self.pools.choose();
-        let mut options = PutOptions::from(mode);
+        let mut options = PutOptions { extensions: Reserved::extensions(line), ..mode.into() };
         options.extensions.insert(upload.clone());
-        match store.put_opts(&self.path(key)?, upload.bytes.into(), options).await {
+        match self.store.put_opts(&self.path(key)?, upload.bytes.into(), options).await {
             Ok(_) => Ok(Written::Yes),
             Err(error) if chain(&error).contains(&Foreign::CommitResult.to_string()) => {
                 Ok(Written::Unproven)
@@ -173,17 +186,17 @@ impl Backend for S3 {
         }
     }
 
-    async fn list(&self, span: &Span) -> Result<Page> {
+    async fn list(&self, span: &Span, line: Option<Line>) -> Result<Page> {
         let in_store = |key: &str| format!("{}{key}", self.prefix);
         let has_offset = span.token.is_none() && !self.is_directory_bucket;
         let options = PaginatedListOptions {
             offset: span.after.as_deref().filter(|_| has_offset).map(in_store),
             page_token: span.token.clone(),
+            extensions: Reserved::extensions(line),
             ..PaginatedListOptions::default()
         };
         let prefix = Some(in_store(&span.prefix())).filter(|it| !it.is_empty());
-        let (store, _in_use) = self.pools.choose();
-        let page = store.list_paginated(prefix.as_deref(), options).await.map_err(classify)?;
+        let page = self.store.list_paginated(prefix.as_deref(), options).await.map_err(classify)?;
         let lines = page.result.objects.into_iter().filter_map(|object| {
             let key = object.location.as_ref().strip_prefix(&self.prefix)?.to_owned();
             Some(Listed { key, size_bytes: object.size, last_modified: object.last_modified })
@@ -193,13 +206,16 @@ impl Backend for S3 {
 
     async fn delete(&self, keys: &[String]) -> Result<()> {
         let paths = keys.iter().map(|key| self.path(key)).collect::<Result<Vec<_>>>()?;
-        let (store, _in_use) = self.pools.choose();
-        let deleted = store.delete_stream(futures::stream::iter(paths).map(Ok).boxed());
+        let deleted = self.store.delete_stream(futures::stream::iter(paths).map(Ok).boxed());
         deleted.try_for_each(|_| async { Ok(()) }).await.map_err(classify)
     }
 
+    fn connections(&self) -> Option<&Arc<Pool>> {
+        self.client.has_sent().then_some(&self.client.pool)
+    }
+
     fn keep_connections(&self, count: usize) {
-        self.pools.allow(count);
+        self.client.pool.keep(count);
     }
 }
 
@@ -231,7 +247,7 @@ fn classify(error: object_store::Error) -> Error {
 }
 
 /// A certificate is checked by this machine's clock, before the store can tell us the time.
-fn blame_clock(message: String) -> String {
+pub(super) fn blame_clock(message: String) -> String {
     if !["certificate not valid yet", "certificate expired"].iter().any(|it| message.contains(it)) {
         return message;
     }
@@ -245,7 +261,7 @@ fn says(error: &object_store::Error, code: &str) -> bool {
 }
 
 /// The error with its root cause, which for a network failure is the only telling part.
-fn chain(error: &(dyn std::error::Error + 'static)) -> String {
+pub(super) fn chain(error: &(dyn std::error::Error + 'static)) -> String {
     let message = error.to_string();
     // Of the store's own XML, the rest is request ids and signatures.
     let element = |name| element(&message, name);
@@ -262,7 +278,7 @@ fn chain(error: &(dyn std::error::Error + 'static)) -> String {
 mod tests {
     use std::io::{BufRead, BufReader, Write};
     use std::net::{TcpListener, TcpStream};
-    use std::sync::{Arc, Barrier};
+    use std::sync::Barrier;
 
     use futures::future::try_join_all;
 
@@ -304,7 +320,7 @@ mod tests {
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
         let store = open(&listener);
         std::thread::spawn(move || serve(&listener.accept().unwrap().0, &Barrier::new(1), &reply));
-        store.get("key", range).await.map(|found| found.is_some())
+        store.get("key", range, None).await.map(|found| found.is_some())
     }
 
     #[tokio::test]
@@ -356,10 +372,12 @@ mod tests {
         let store = || scripted(replies.to_vec()).0;
         let span = Span { folder: "folder".into(), after: None, before: None, token: None };
         [
-            store().get("key", None).await.is_ok(),
-            store().put("key", Bytes::new().into(), Condition::Always).await == Ok(Written::Yes),
-            store().put("key", Bytes::new().into(), Condition::IfAbsent).await == Ok(Written::Yes),
-            store().list(&span).await.is_ok(),
+            store().get("key", None, None).await.is_ok(),
+            store().put("key", Bytes::new().into(), Condition::Always, None).await
+                == Ok(Written::Yes),
+            store().put("key", Bytes::new().into(), Condition::IfAbsent, None).await
+                == Ok(Written::Yes),
+            store().list(&span, None).await.is_ok(),
             store().delete(&["key".into()]).await.is_ok(),
         ]
     }
@@ -470,10 +488,10 @@ mod tests {
             reply_with("403 Forbidden", &[MARK, IN_1970], skewed),
         ]);
         for _ in 0..4 {
-            store.get("key", None).await.ok();
+            store.get("key", None, None).await.ok();
             assert!((clock.now() - machine_time()).abs().num_hours() == 0, "{}", clock.now());
         }
-        store.get("key", None).await.ok();
+        store.get("key", None, None).await.ok();
         assert_eq!(clock.now().format("%Y").to_string(), "2099");
     }
 
@@ -491,7 +509,7 @@ mod tests {
         });
 
         store.keep_connections(allowed);
-        try_join_all((0..BURST).map(|_| store.get("key", None))).await.unwrap();
+        try_join_all((0..BURST).map(|_| store.get("key", None, None))).await.unwrap();
         Env::system().sleep(Duration::from_secs(4)).await;
         server.join().unwrap().iter().filter(|thread| !thread.is_finished()).count()
     }

@@ -16,17 +16,14 @@ use aws_sigv4::http_request::{
 };
 use aws_sigv4::sign::v4::SigningParams;
 use chrono::{DateTime, TimeDelta, Utc};
-use futures::StreamExt;
-use http_body_util::BodyExt;
 use object_store::ClientOptions;
 use object_store::aws::AwsCredentialProvider;
 use object_store::client::{
-    HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse,
-    HttpResponseBody, HttpService,
+    HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpService,
 };
 
-use super::replies::{self, Asked, Failure, StatedTime};
-use crate::pacing::Upload;
+use super::exchange::Client;
+use super::replies::{Asked, Failure, StatedTime};
 use crate::store_clock::{StoreClock, machine_time};
 
 const TOLERATED_SKEW: TimeDelta = TimeDelta::minutes(2);
@@ -34,7 +31,8 @@ const TOLERATED_SKEW: TimeDelta = TimeDelta::minutes(2);
 const ACCEPTED_SKEW: TimeDelta = TimeDelta::minutes(17);
 
 #[derive(Debug, Clone)]
-pub(super) struct StoreTimeConnector {
+pub(super) struct StoreTimeClient {
+    pub(super) client: Client,
     pub(super) clock: StoreClock,
     pub(super) credentials: AwsCredentialProvider,
     pub(super) region: String,
@@ -42,15 +40,13 @@ pub(super) struct StoreTimeConnector {
     pub(super) was_told: Arc<AtomicBool>,
 }
 
-impl HttpConnector for StoreTimeConnector {
-    fn connect(&self, options: &ClientOptions) -> object_store::Result<HttpClient> {
-        let client = replies::client(options)
-            .map_err(|source| object_store::Error::Generic { store: "S3", source })?;
-        Ok(HttpClient::new(StoreTimeService { client, signer: self.clone() }))
+impl HttpConnector for StoreTimeClient {
+    fn connect(&self, _: &ClientOptions) -> object_store::Result<HttpClient> {
+        Ok(HttpClient::new(self.clone()))
     }
 }
 
-impl StoreTimeConnector {
+impl StoreTimeClient {
     async fn sign_again(&self, request: &mut HttpRequest) -> Result<(), Failure> {
         let headers = request.headers_mut();
         let Some(body_hash) = headers.remove("x-amz-content-sha256") else { return Ok(()) };
@@ -86,39 +82,19 @@ impl StoreTimeConnector {
     }
 }
 
-#[derive(Debug)]
-struct StoreTimeService {
-    client: reqwest::Client,
-    signer: StoreTimeConnector,
-}
-
-impl StoreTimeService {
-    /// `object_store` hands a body over whole, so an [`Upload`] that has slices is sent from here.
-    async fn send(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
-        let Some(slices) = request.extensions().get().and_then(Upload::slices) else {
-            return self.client.call(request).await;
-        };
-        let failed = |error| HttpError::new(HttpErrorKind::Request, error);
-        let (head, _) = request.into_parts();
-        let body = reqwest::Body::wrap_stream(slices.map(Ok::<_, HttpError>));
-        let request = self.client.request(head.method, head.uri.to_string()).headers(head.headers);
-        let reply = http::Response::from(request.body(body).send().await.map_err(failed)?);
-        Ok(reply.map(|body| HttpResponseBody::new(body.map_err(failed))))
-    }
-}
-
 #[async_trait]
-impl HttpService for StoreTimeService {
+impl HttpService for StoreTimeClient {
     async fn call(&self, mut request: HttpRequest) -> Result<HttpResponse, HttpError> {
-        let clock = &self.signer.clock;
+        let clock = &self.clock;
         if (machine_time() - clock.now()).abs() > TOLERATED_SKEW {
-            let signed = self.signer.sign_again(&mut request).await;
+            let signed = self.sign_again(&mut request).await;
             signed.map_err(|e| HttpError::new(HttpErrorKind::Unknown, std::io::Error::other(e)))?;
         }
         let (sent, asked) = (clock.env().now(), Asked::of(&request));
         let headers = request.headers().clone();
-        let (reply, time) = asked.check(&headers, self.send(request).await?).await?;
-        let was_told = &self.signer.was_told;
+        let reply = self.client.send(request, &asked).await?;
+        let (reply, time) = asked.check(&headers, reply).await?;
+        let was_told = &self.was_told;
         // A Date that the store's acceptance of the request contradicts is a gateway's. The first
         // is believed all the same, for the sake of stores that accept any time.
         let is_credible = |date: DateTime<Utc>| {

@@ -2,6 +2,7 @@
 //! simulated time. Use it under `#[tokio::test(start_paused = true)]`.
 
 mod site;
+mod socket;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::fmt;
@@ -12,12 +13,15 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use chrono::{DateTime, Utc};
+use futures::future::OptionFuture;
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use tokio_util::sync::CancellationToken;
 
 pub use self::site::Site;
+use self::socket::{SimDial, SimSocket};
 use crate::backend::{Backend, Condition, Download, PAGE_KEYS, Page, Span, Written, clamp};
+use crate::connections::{Line, Pool};
 use crate::pacing::Upload;
 use crate::store_clock::{SecondClock, StoreClock};
 use crate::{Bucket, Env, Error, Listed, Moment, Object, Result, Usage, Verb, Watched};
@@ -29,6 +33,9 @@ pub struct Profile {
     pub median: Duration,
     /// The 99th percentile of the time of a request.
     pub p99: Duration,
+    /// The part of that time which is distance. No request is quicker. Unless it is zero, the nodes that
+    /// [connect](SimStore::connect) from now on pay for handshakes and slow start.
+    pub round_trip: Duration,
     /// How far out of date listings are.
     pub listing_lag: Duration,
     /// Whether listings are in no order, like those of S3's directory buckets.
@@ -72,6 +79,11 @@ impl Profile {
     pub fn rural() -> Profile {
         let (median, p99) = (Duration::from_millis(100), Duration::from_millis(500));
         Profile { median, p99, ..Profile::default() }
+    }
+
+    /// The same, with what connections cost.
+    pub fn rural_tls() -> Profile {
+        Profile { round_trip: Duration::from_millis(60), ..Profile::rural() }
     }
 
     /// A near store that takes one write a second to a key, as Cloudflare's R2 does.
@@ -176,7 +188,10 @@ impl SimStore {
         let clock = StoreClock::new(env, DateTime::UNIX_EPOCH);
         clock.compare_with(SecondClock::Simulated(self.truth.clone()));
         self.state.lock().clocks.push(clock.clone());
-        let client = Client { store: self.clone(), link: link.clone(), clock: clock.clone() };
+        let round_trip = self.state.lock().profile.round_trip;
+        let dial = SimDial { env: self.env.clone(), link: link.clone(), round_trip };
+        let pool = (!round_trip.is_zero()).then(|| Pool::new(clock.env().clone(), dial));
+        let client = Client { store: self.clone(), link: link.clone(), clock: clock.clone(), pool };
         (Bucket::new(client, clock), link)
     }
 
@@ -255,14 +270,14 @@ impl SimStore {
 
     /// Half the time of one request.
     fn one_way(&self) -> Duration {
-        let Profile { median, p99, .. } = self.state.lock().profile;
+        let Profile { median, p99, round_trip, .. } = self.state.lock().profile;
         if p99 <= median {
             return median / 2;
         }
         const P99_IN_SIGMAS: f64 = 2.326;
         let sigma = p99.div_duration_f64(median).ln() / P99_IN_SIGMAS;
         let normal = (0..12).map(|_| self.env.random_fraction()).sum::<f64>() - 6.0;
-        median.mul_f64((sigma * normal).exp() / 2.0)
+        median.mul_f64((sigma * normal).exp() / 2.0).max(round_trip / 2)
     }
 
     /// Waits until the store has served this request and those before it, wanted still or not.
@@ -401,6 +416,7 @@ type ListingHarm = Box<dyn FnMut(&mut Listed) + Send>;
 #[derive(Default)]
 struct LinkState {
     site: Option<Site>,
+    connections_opened: u64,
     cut: bool,
     stalled: Arc<Watched<bool>>,
     stall_trigger: Option<Trigger>,
@@ -430,6 +446,11 @@ impl Link {
 
     fn site(&self) -> Option<Site> {
         self.0.lock().site.clone()
+    }
+
+    /// How many connections this node has opened, if they [cost anything](Profile::round_trip).
+    pub fn connections_opened(&self) -> u64 {
+        self.0.lock().connections_opened
     }
 
     /// Fails every request from now on. Those already on their way may still land.
@@ -557,6 +578,7 @@ struct Client {
     store: SimStore,
     link: Link,
     clock: StoreClock,
+    pool: Option<Arc<Pool>>,
 }
 
 impl Client {
@@ -568,7 +590,7 @@ impl Client {
         body_bytes: usize,
         apply: impl FnOnce(&SimStore) -> T + Send + 'static,
     ) -> Result<T> {
-        let Client { store, link, clock } = self.clone();
+        let Client { store, link, clock, .. } = self.clone();
         let passage = link.admit(verb, key);
         let store = link.0.lock().diverted_to.clone().unwrap_or(store);
         self.clock.env().until_running().await;
@@ -624,7 +646,13 @@ impl Backend for Client {
         "a simulated store".to_owned()
     }
 
-    async fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Option<Download>> {
+    async fn get(
+        &self,
+        key: &str,
+        range: Option<Range<u64>>,
+        mut line: Option<Line>,
+    ) -> Result<Option<Download>> {
+        line.as_mut().map(Line::socket::<SimSocket>);
         let (env, site) = (self.store.env.clone(), self.link.site());
         if let Some(site) = &site {
             env.sleep_until(site.up.enqueue_headers(&env)).await;
@@ -638,17 +666,29 @@ impl Backend for Client {
         if let Some(harm) = &mut self.link.0.lock().read_harm {
             harm(key, &mut object);
         }
-        let Some(Site { down, .. }) = site else { return Ok(object.map(Download::from)) };
-        let headers_passed = down.enqueue_headers(&env);
+        let headers_passed = site.as_ref().map(|site| site.down.enqueue_headers(&env));
         let download = object.map(|Object { bytes, size_bytes, last_modified }| {
-            let body = down.carry(&env, stream::iter([bytes])).map(Ok).boxed();
-            Download { size_bytes, last_modified, body }
+            let (length, mut body) = (bytes.len(), socket::flights(&env, line.as_mut(), bytes));
+            if let Some(Site { down, .. }) = &site {
+                body = down.carry(&env, body);
+            }
+            Download {
+                size_bytes,
+                last_modified,
+                body: socket::finishing(line.take(), length, body),
+            }
         });
-        env.sleep_until(headers_passed).await;
+        socket::using(line, OptionFuture::from(headers_passed.map(|it| env.sleep_until(it)))).await;
         Ok(download)
     }
 
-    async fn put(&self, key: &str, upload: Upload, condition: Condition) -> Result<Written> {
+    async fn put(
+        &self,
+        key: &str,
+        upload: Upload,
+        condition: Condition,
+        line: Option<Line>,
+    ) -> Result<Written> {
         let (owned, bytes) = (key.to_owned(), upload.bytes.clone());
         let body = upload.slices().map_or(stream::iter([bytes.clone()]).boxed(), StreamExt::boxed);
         match self.link.site() {
@@ -658,16 +698,17 @@ impl Backend for Client {
             }
             None => body.map(drop).collect().await,
         }
-        self.exchange(Verb::Put, key, bytes.len(), move |store| {
+        let write = self.exchange(Verb::Put, key, bytes.len(), move |store| {
             store.write(&owned, bytes, condition)
-        })
-        .await
+        });
+        socket::using(line, write).await
     }
 
-    async fn list(&self, span: &Span) -> Result<Page> {
+    async fn list(&self, span: &Span, line: Option<Line>) -> Result<Page> {
         let owned = span.clone();
         let list = move |store: &SimStore| store.stale_listing(&owned);
-        let mut page = self.exchange(Verb::List, &span.folder, 0, list).await?;
+        let mut page =
+            socket::using(line, self.exchange(Verb::List, &span.folder, 0, list)).await?;
         if let Some(harm) = &mut self.link.0.lock().listing_harm {
             page.lines.iter_mut().for_each(harm);
         }
@@ -681,5 +722,9 @@ impl Backend for Client {
             owned.iter().for_each(|key| store.change(&mut state, key, None));
         })
         .await
+    }
+
+    fn connections(&self) -> Option<&Arc<Pool>> {
+        self.pool.as_ref()
     }
 }

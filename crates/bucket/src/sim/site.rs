@@ -46,7 +46,7 @@ pub(super) struct Direction {
 
 impl Direction {
     /// Puts `bytes` in the queue, and says when they will have passed.
-    fn enqueue(&self, env: &Env, bytes: usize) -> Moment {
+    pub(super) fn enqueue(&self, env: &Env, bytes: usize) -> Moment {
         let mut busy_until = self.busy_until.lock();
         let start = busy_until.map_or(env.now(), |until| until.max(env.now()));
         *busy_until.insert(start + Duration::from_secs_f64(bytes as f64 / self.bytes_per_s))

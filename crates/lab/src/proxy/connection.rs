@@ -34,6 +34,7 @@ impl Tls {
     pub(super) fn at(address: IpAddr) -> Result<Tls> {
         let made = rcgen::generate_simple_self_signed([address.to_string()])?;
         let key = PrivatePkcs8KeyDer::from(made.signing_key.serialize_der());
+        #[expect(deprecated, reason = "as in the node")]
         let mut config = ServerConfig::builder()
             .with_no_client_auth()
             .with_single_cert(vec![made.cert.der().clone()], key.into())?;
