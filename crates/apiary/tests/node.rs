@@ -179,37 +179,11 @@ async fn a_node_that_boots_with_no_network_waits_and_says_why() {
     }
 }
 
-/// Puts TLS in front of `store`, and returns its endpoint and its certificate.
-async fn behind_tls(store: String) -> anyhow::Result<(String, String)> {
-    let made = rcgen::generate_simple_self_signed(["127.0.0.1".to_owned()])?;
-    #[expect(deprecated, reason = "as in the node")]
-    let config = tokio_rustls::rustls::ServerConfig::builder()
-        .with_no_client_auth()
-        .with_single_cert(vec![made.cert.der().clone()], made.signing_key.into())?;
-    let tls = tokio_rustls::TlsAcceptor::from(std::sync::Arc::new(config));
-    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await?;
-    let endpoint = format!("https://{}", listener.local_addr()?);
-    tokio::spawn(async move {
-        while let Ok((socket, _)) = listener.accept().await {
-            let (near, far) =
-                (tls.accept(socket), TcpStream::connect(store.replace("http://", "")));
-            tokio::spawn(async {
-                tokio::io::copy_bidirectional(&mut near.await?, &mut far.await?).await
-            });
-        }
-    });
-    Ok((endpoint, made.cert.pem()))
-}
-
 #[tokio::test]
 async fn a_node_whose_clock_fails_the_stores_certificate_says_so_and_starts_once_it_is_set() {
     let rig = rig(0).await;
-    let (endpoint, certificate) = behind_tls(rig.store_endpoint()).await.unwrap();
-    let trusted = rig.dir().join("store.pem");
-    std::fs::write(&trusted, certificate).unwrap();
-    let config = NodeConfig::default().args(["--threads", "2"]).env("AWS_ENDPOINT_URL", &endpoint);
-    let config = config.env("SSL_CERT_FILE", trusted.to_str().unwrap()).clock(DateTime::UNIX_EPOCH);
-    let node = rig.launch_node(config).unwrap();
+    let config = NodeConfig { tls: true, ..NodeConfig::default() }.args(["--threads", "2"]);
+    let node = rig.launch_node(config.clock(DateTime::UNIX_EPOCH)).unwrap();
     while !node.log_tail(5).contains("waiting, because") {
         assert!(node.pid().is_some(), "{}", node.log_tail(5));
         tokio::time::sleep(POLL).await;
@@ -217,6 +191,21 @@ async fn a_node_whose_clock_fails_the_stores_certificate_says_so_and_starts_once
     assert!(node.log_tail(5).contains("this machine's clock, which says 1970-01-01"));
     node.set_clock("2020-01-01T00:00:00Z".parse().unwrap()).unwrap();
     node.ready().await.unwrap();
+}
+
+#[tokio::test]
+async fn a_node_takes_a_store_whose_certificate_it_does_not_know_only_if_it_is_told_to() {
+    let rig = rig(0).await;
+    let (endpoint, _) =
+        rig.proxy().open_tls_port_at(([127, 0, 0, 1], 0).into(), None, "a").unwrap();
+    let config = NodeConfig::default().args(["--threads", "2"]).env("AWS_ENDPOINT_URL", &endpoint);
+    let wary = rig.launch_node(config.clone()).unwrap();
+    while !wary.log_tail(5).contains("waiting, because") {
+        assert!(wary.pid().is_some(), "{}", wary.log_tail(5));
+        tokio::time::sleep(POLL).await;
+    }
+    assert!(wary.log_tail(5).contains("UnknownIssuer"), "{}", wary.log_tail(5));
+    rig.add_node(config.env("AWS_ALLOW_INVALID_CERTIFICATES", "true")).await.unwrap();
 }
 
 #[tokio::test]

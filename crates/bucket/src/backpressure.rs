@@ -10,13 +10,15 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
+use crate::store_clock::StoreClock;
 use crate::throttle::Throttle;
-use crate::{Env, Moment};
+use crate::{Env, Moment, Watched};
 
 /// The store is slow if most of the last few reads took longer than this. On a bad rural line, one in
 /// a hundred does.
@@ -28,6 +30,8 @@ const SAMPLES: usize = 15;
 const ALL_CLEAR: usize = 4;
 /// So does the node's word, to a process that has timed no read for this long.
 const STALE_AFTER: Duration = Duration::from_secs(2);
+/// The store is away if so many attempts in a row have failed.
+const AWAY_AFTER: u32 = 24;
 /// Answers tell of a sudden jam too late, so it is also slow if most of so many have waited that long.
 const FEWEST_UNANSWERED: usize = 5;
 /// How many deferrable reads may be under way when the store is only just slow, and at the worst.
@@ -41,6 +45,9 @@ pub(crate) struct Backpressure {
     env: Env,
     pub(crate) throttle: Throttle,
     reads: Mutex<Reads>,
+    failed_in_a_row: AtomicU32,
+    /// How many outages have ended.
+    recoveries: Watched<u64>,
     room: Arc<Semaphore>,
     /// Reads wait here first, so that each takes the share that is due when its turn comes.
     queue: tokio::sync::Mutex<()>,
@@ -90,11 +97,13 @@ impl Drop for Timing<'_> {
 }
 
 impl Backpressure {
-    pub(crate) fn new(env: Env) -> Backpressure {
+    pub(crate) fn new(clock: StoreClock) -> Backpressure {
         Backpressure {
-            throttle: Throttle::new(env.clone()),
-            env,
+            env: clock.env().clone(),
+            throttle: Throttle::new(clock),
             reads: Mutex::default(),
+            failed_in_a_row: AtomicU32::default(),
+            recoveries: Watched::default(),
             room: Arc::new(Semaphore::new(PERMITS as usize)),
             queue: tokio::sync::Mutex::default(),
         }
@@ -106,6 +115,21 @@ impl Backpressure {
         let number = reads.count;
         reads.unanswered.insert(number, self.env.now());
         Timing { backpressure: self, number }
+    }
+
+    /// Notes how an attempt has ended.
+    pub(crate) fn note_attempt(&self, has_failed: bool) {
+        if has_failed {
+            self.failed_in_a_row.fetch_add(1, Relaxed);
+        } else if self.failed_in_a_row.swap(0, Relaxed) >= AWAY_AFTER {
+            self.recoveries.change(|count| *count += 1);
+        }
+    }
+
+    /// Waits until the store next answers after an outage.
+    pub(crate) fn until_back(&self) -> impl Future<Output = ()> {
+        let before = self.recoveries.read(|&count| count);
+        self.recoveries.until(move |&count| (count > before).then_some(()))
     }
 
     pub(crate) fn note_reported(&self, slowness: Option<Duration>) {

@@ -44,8 +44,6 @@ const KEYS_PER_DELETION: usize = 250;
 /// A larger burst of urgent reads waits for the link more than for the store, and copies would slow it.
 const DOUBLED_READS_AT_ONCE: usize = 48;
 const EARLY_HEDGES_AT_ONCE: usize = 64;
-/// About the reads that a process has under way at once for a light query, with their copies.
-const OPENED_AHEAD: usize = 40;
 /// A little more than a rural link carries in one round trip.
 const WHOLE_LINK_WINDOW_BYTES: u64 = 2 << 20;
 
@@ -159,7 +157,7 @@ impl Bucket {
     pub(crate) fn new(backend: impl Backend, clock: StoreClock) -> Bucket {
         let shared = Shared {
             backend: Box::new(backend),
-            backpressure: Backpressure::new(clock.env().clone()),
+            backpressure: Backpressure::new(clock.clone()),
             pacer: Arc::new(Pacer::new(clock.clone())),
             doubled_reads: Semaphore::new(DOUBLED_READS_AT_ONCE),
             early_hedges: Semaphore::new(EARLY_HEDGES_AT_ONCE),
@@ -346,7 +344,7 @@ impl Bucket {
             && self.slowness().is_none()
         {
             let _runtime = self.shared.runtime.enter();
-            pool.open_ahead(crate::knob("AHEAD", OPENED_AHEAD as f64) as usize);
+            pool.open_ahead();
         }
     }
 

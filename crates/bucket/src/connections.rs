@@ -8,7 +8,7 @@
 //! - An early copy only takes one that nothing else wants.
 //! - A large read gets one that has carried as much before, and a small read leaves those alone.
 //! - If a thousand nodes each kept what their last burst opened, the store would run out of descriptors. So a node keeps
-//!   only [its share](Pool::keep), which are the widest.
+//!   only [its share](Pool::keep), which are the widest, unless it has just had a query.
 //!
 //! `journal/what-connections-cost.md` has the figures.
 
@@ -33,6 +33,11 @@ const SPARE_FOR: Duration = Duration::from_secs(1);
 const CLOSE_EVERY: Duration = Duration::from_millis(500);
 /// Until the node knows how many others there are.
 const KEPT_AT_FIRST: usize = 4;
+/// How many are opened ahead of a process's first query, and of any.
+const FIRST_AHEAD: usize = 40;
+const MOST_AHEAD: usize = 64;
+/// A light query has made its reads by then.
+const QUERY_LASTS: Duration = Duration::from_secs(1);
 /// A handshake that takes longer than this, and than twice the usual, has likely lost a packet, and nobody counts on it any more.
 pub(crate) const OVERDUE_AFTER: Duration = Duration::from_secs(1);
 
@@ -74,8 +79,41 @@ struct State {
     /// About the least time that one has taken to open of late. A longer one may have waited in a queue, or for a core.
     handshake: Option<Duration>,
     share: Option<usize>,
+    queries: Queries,
     /// Whether a task is closing idle connections.
     is_tended: bool,
+}
+
+/// How many connections queries have wanted at once.
+#[derive(Debug, Default)]
+struct Queries {
+    last_arrived: Option<Moment>,
+    /// The most since then.
+    peak: usize,
+    /// A moving mean of the earlier peaks.
+    usual: Option<usize>,
+}
+
+impl Queries {
+    fn note_arrival(&mut self, now: Moment) {
+        // Those that overlap, as a dashboard's do, count as one.
+        if self.last_arrived.replace(now).is_some_and(|last| now - last > QUERY_LASTS) {
+            let peak = std::mem::take(&mut self.peak).min(MOST_AHEAD);
+            self.usual = Some((self.usual.unwrap_or(FIRST_AHEAD) * 2 + peak).div_ceil(3));
+        }
+    }
+
+    fn note_wanted(&mut self, connections: usize, now: Moment) {
+        if self.last_arrived.is_some_and(|last| now - last < QUERY_LASTS) {
+            self.peak = self.peak.max(connections);
+        }
+    }
+
+    /// How many to have open for them.
+    fn connections(&self, now: Moment) -> usize {
+        let is_in_use = self.last_arrived.is_some_and(|last| now - last < KEPT_FOR);
+        if is_in_use { self.usual.unwrap_or(FIRST_AHEAD) } else { 0 }
+    }
 }
 
 type Queue = VecDeque<oneshot::Sender<Result<Line>>>;
@@ -139,15 +177,17 @@ impl Pool {
         self.state.lock().handshake
     }
 
-    /// Begins to open connections, so that `count` are there or on their way.
-    pub(crate) fn open_ahead(self: &Arc<Self>, count: usize) {
+    /// The largest reply that an idle connection would bring in one round trip.
+    pub(crate) fn widest_idle_bytes(&self) -> u64 {
+        self.state.lock().idle.iter().map(|it| it.window_bytes).max().unwrap_or(FIRST_WINDOW_BYTES)
+    }
+
+    /// Begins to open about as many connections as the last few queries had use for. They are kept for the next.
+    pub(crate) fn open_ahead(self: &Arc<Self>) {
         let (state, now) = (&mut *self.state.lock(), self.env.now());
+        state.queries.note_arrival(now);
         state.idle.retain(|it| !it.socket.is_closed());
-        // Those that are about to be closed as spare are needed after all.
-        for connection in state.idle.iter_mut().filter(|it| now - it.idle_since < SPARE_FOR * 2) {
-            connection.idle_since = now;
-        }
-        for _ in state.idle.len() + state.in_use + state.opening..count {
+        for _ in state.idle.len() + state.in_use + state.opening..state.queries.connections(now) {
             self.open(state);
         }
     }
@@ -156,13 +196,16 @@ impl Pool {
     pub(crate) async fn take(self: &Arc<Self>, need: Need) -> Result<Line> {
         let turn = {
             let state = &mut *self.state.lock();
+            state.waiting.retain(|it| !it.is_closed());
+            state.waiting_for_spare.retain(|it| !it.is_closed());
+            let wanted = state.in_use + state.waiting.len() + state.waiting_for_spare.len() + 1;
+            state.queries.note_wanted(wanted, self.env.now());
             if let Some(connection) = state.take_idle(need.reply_bytes) {
                 return Ok(self.lend(state, connection));
             }
             let (sender, turn) = oneshot::channel();
             let State { waiting, waiting_for_spare, .. } = state;
             let queue = if need.only_if_spare { waiting_for_spare } else { waiting };
-            queue.retain(|it| !it.is_closed());
             queue.push_back(sender);
             if !need.only_if_spare && state.opening < state.waiting.len() {
                 self.open(state);
@@ -232,7 +275,8 @@ impl Pool {
             let (state, now) = (&mut *self.state.lock(), self.env.now());
             state.idle.retain(|it| !it.socket.is_closed() && now - it.idle_since < KEPT_FOR);
             state.idle.sort_by_key(|it| Reverse((it.window_bytes, it.idle_since)));
-            let mut places = 0..state.share.unwrap_or(KEPT_AT_FIRST);
+            let mut places =
+                0..state.share.unwrap_or(KEPT_AT_FIRST).max(state.queries.connections(now));
             state.idle.retain(|it| places.next().is_some() || now - it.idle_since < SPARE_FOR);
             if state.idle.is_empty() {
                 state.is_tended = false;

@@ -21,6 +21,7 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use serde::{Deserialize, Serialize};
 
+use crate::backpressure::Backpressure;
 use crate::connections::{Line, OVERDUE_AFTER};
 use crate::pacing::Progress;
 use crate::{Env, Error, Result, Verb};
@@ -29,6 +30,8 @@ use crate::{Env, Error, Result, Verb};
 const GIVE_UP_AFTER: Duration = Duration::from_secs(15);
 const FIRST_BACKOFF: Duration = Duration::from_millis(10);
 const LONGEST_BACKOFF: Duration = Duration::from_secs(2);
+/// Once an outage has ended, all that was backing off is sent within this time.
+const RESUMED_WITHIN: Duration = Duration::from_millis(300);
 /// Bounds on the wait for a first answer: a timer's noise, and what an outage might teach.
 const SHORTEST_HEDGE: Duration = Duration::from_millis(40);
 pub(crate) const LONGEST_HEDGE: Duration = Duration::from_secs(2);
@@ -247,6 +250,7 @@ pub(crate) struct Answered<T, F> {
 /// may still reach the store. `connect` is told whether the attempt is an early copy.
 pub(crate) async fn persist<T, C, F>(
     env: &Env,
+    backpressure: &Backpressure,
     schedule: Schedule,
     least_wait: impl Fn() -> Duration,
     progress: Option<&Progress>,
@@ -260,6 +264,7 @@ where
     let started = env.now();
     let mut deadline = started + schedule.give_up_after;
     let mut connecting = std::pin::pin!(connect(false).fuse());
+    let mut store_is_back = std::pin::pin!(Fuse::terminated());
     let mut flying = FuturesUnordered::new();
     let mut next_attempt = started + OVERDUE_AFTER;
     let (mut first_sent, mut last_sent) = (None, started);
@@ -289,6 +294,13 @@ where
                 }
                 Err(error) => error,
             },
+            () = &mut store_is_back, if !store_is_back.is_terminated() => {
+                backoff = FIRST_BACKOFF;
+                if flying.is_empty() && connecting.is_terminated() {
+                    next_attempt = next_attempt.min(env.now() + RESUMED_WITHIN.mul_f64(env.random_fraction()));
+                }
+                continue;
+            }
             () = env.sleep_until(wake) => {
                 let last_moved = progress.and_then(|progress| progress.last_moved(env));
                 if let Some(moved) = last_moved {
@@ -325,6 +337,7 @@ where
         }
         (failure, last_failed) = (Some(error), Some(env.now()));
         connecting.set(Fuse::terminated());
+        store_is_back.set(backpressure.until_back().fuse());
         next_attempt = env.now() + env.jitter(backoff);
         backoff = LONGEST_BACKOFF.min(backoff * 3);
     }

@@ -60,12 +60,3 @@ pub use watched::Watched;
 /// The layout of the bucket that this program writes. It reads what all earlier formats stored, but
 /// never runs beside their nodes. Raise it with any change that an older node would misread or damage.
 pub const FORMAT: u64 = 3;
-
-pub(crate) fn knob(name: &str, default: f64) -> f64 {
-    static KNOBS: std::sync::LazyLock<Vec<(String, f64)>> = std::sync::LazyLock::new(|| {
-        std::env::vars()
-            .filter_map(|(k, v)| Some((k.strip_prefix("KNOB_")?.to_owned(), v.parse().ok()?)))
-            .collect()
-    });
-    KNOBS.iter().find(|it| it.0 == name).map_or(default, |it| it.1)
-}

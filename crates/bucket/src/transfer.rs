@@ -6,6 +6,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::stream::{BoxStream, FuturesOrdered};
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use tokio::sync::{SemaphorePermit, oneshot};
 
@@ -31,6 +32,12 @@ const UNHURRIED_COPY_AFTER: Duration = Duration::from_millis(500);
 /// A rural link carries this many bytes in a second, and about a tenth of that without a queue.
 const LINK_BYTES_PER_SECOND: usize = 12 << 20;
 
+/// A new connection brings a reply of this size in two round trips.
+const SMALL_REPLY_BYTES: u64 = 3 * FIRST_WINDOW_BYTES;
+/// An urgent read that is larger is spread over up to so many connections.
+const MOST_STRIPES: u64 = 8;
+/// With more bytes than this under way, it is the link that takes the time.
+const STRIPED_BELOW_BYTES: u64 = 1_500_000;
 /// A copy that has lost keeps its connection, if its answer is small and comes within this time.
 const LOSERS_END_WITHIN: Duration = Duration::from_secs(1);
 
@@ -54,7 +61,7 @@ impl Reply for Written {}
 impl Reply for Option<Download> {
     fn is_small(&self, asked_bytes: usize) -> bool {
         let most_bytes = if asked_bytes == 0 { u64::MAX } else { asked_bytes as u64 };
-        self.as_ref().is_none_or(|it| it.size_bytes.min(most_bytes) <= FIRST_WINDOW_BYTES)
+        self.as_ref().is_none_or(|it| it.size_bytes.min(most_bytes) <= SMALL_REPLY_BYTES)
     }
 
     async fn drain(self) {
@@ -219,11 +226,32 @@ impl Bucket {
         range: Option<Range<u64>>,
     ) -> Result<Option<Object>> {
         let Some(flow) = self.flow().cloned() else {
-            return self.download_at_once(key, range).await;
+            return match range.clone().and_then(|range| self.stripes(range)) {
+                Some(stripes) => {
+                    let fetch = |stripe| self.download_at_once(key, Some(stripe));
+                    let parts = FuturesOrdered::from_iter(stripes.into_iter().map(fetch));
+                    self.put_together(key, range, parts.boxed()).await
+                }
+                None => self.download_at_once(key, range).await,
+            };
         };
         // A caller that is not polled for a while would keep its place in the pacer's queue from all others.
         let (bucket, key) = (self.clone(), key.to_owned());
         self.spawn(async move { bucket.download_in_pieces(&flow, &key, range).await }).await
+    }
+
+    /// Cuts up an urgent read that one new connection would need several round trips for.
+    fn stripes(&self, Range { start, end }: Range<u64>) -> Option<Vec<Range<u64>>> {
+        let (bytes, awaited_bytes) =
+            (end.saturating_sub(start), self.shared.awaited_bytes.load(Relaxed));
+        let is_worth_it = matches!(self.traffic, Traffic::Urgent | Traffic::Ahead)
+            && bytes > SMALL_REPLY_BYTES
+            && bytes.saturating_add(awaited_bytes as u64) < STRIPED_BELOW_BYTES
+            && self.shared.costly_connections()?.widest_idle_bytes() * 3 < bytes
+            && self.slowness().is_none();
+        let count = bytes.div_ceil(SMALL_REPLY_BYTES).min(MOST_STRIPES);
+        let at = |stripe| start + bytes * stripe / count;
+        is_worth_it.then(|| (0..count).map(|stripe| at(stripe)..at(stripe + 1)).collect())
     }
 
     async fn download_in_pieces(
@@ -243,6 +271,7 @@ impl Bucket {
                 biased;
                 part = self.download_at_once(key, Some(start..start + piece.bytes)) => part,
                 never = pacer.check_if_slow(check) => never,
+                never = pacer.watch_for_stalls() => never,
             };
             drop(piece);
             part
@@ -263,11 +292,19 @@ impl Bucket {
             let next = start + piece.bytes;
             Some(((start, piece), next))
         });
-        let mut parts = pieces.map(fetch).buffered(PIECES_AHEAD).boxed();
-        if first.is_none() {
-            first = parts.try_next().await?.flatten();
-        }
-        let Some(first) = first else { return Ok(None) };
+        let first = stream::iter(first.map(|it| Ok(Some(it))));
+        let parts = first.chain(pieces.map(fetch).buffered(PIECES_AHEAD));
+        self.put_together(key, range, parts.boxed()).await
+    }
+
+    /// `range` of the object at `key`, from the replies to reads of its `parts`.
+    async fn put_together(
+        &self,
+        key: &str,
+        range: Option<Range<u64>>,
+        mut parts: BoxStream<'_, Result<Option<Object>>>,
+    ) -> Result<Option<Object>> {
+        let Some(first) = parts.try_next().await?.flatten() else { return Ok(None) };
         let within = clamp(range.clone(), first.size_bytes);
         let length = (within.end - within.start) as usize;
         if first.bytes.len() == length {
@@ -387,6 +424,7 @@ impl Bucket {
                 let is_first = std::mem::take(&mut is_first);
                 let noting = shared.clone();
                 attempt(shared.clone(), line).inspect(move |outcome| {
+                    noting.backpressure.note_attempt(outcome.is_err());
                     if is_first {
                         let is_refused = outcome.as_ref().is_err_and(Error::asks_to_slow_down);
                         noting.backpressure.throttle.note(is_refused);
@@ -397,8 +435,16 @@ impl Bucket {
                 (shared.clock.env(), || shared.least_wait_for_a_copy().max(patience));
             let connect = |is_early| shared.connect(verb, body_bytes, is_early);
             let progress = progress.as_ref();
-            let answer =
-                hedge::persist(env, schedule, least_wait, progress, connect, counted_attempt).await;
+            let answer = hedge::persist(
+                env,
+                &shared.backpressure,
+                schedule,
+                least_wait,
+                progress,
+                connect,
+                counted_attempt,
+            )
+            .await;
             if let Some(timing) = timing {
                 timing.finish();
             }

@@ -5,7 +5,7 @@ use std::mem::replace;
 use std::sync::Arc;
 use std::time::Duration;
 
-use apiary_bucket::sim::{Profile, SimStore, Site};
+use apiary_bucket::sim::{Link, Profile, SimStore, Site};
 use apiary_bucket::{Bucket, Env, Result, Usage};
 use bytes::Bytes;
 use futures::future::{join, join_all, try_join_all};
@@ -21,6 +21,8 @@ const UP_BYTES_PER_S: f64 = 1.875e6;
 struct Shed {
     store: SimStore,
     boards: Vec<Bucket>,
+    /// Those of the boards, and last that of the one that is asked.
+    links: Vec<Link>,
     /// The board that is asked look-ups.
     asked: Bucket,
 }
@@ -55,10 +57,11 @@ impl Shed {
             for _ in 0..100 {
                 bucket.get("board").await.unwrap();
             }
-            bucket
+            (bucket, link)
         };
-        let mut boards = join_all((0..=boards).map(start)).await;
-        Shed { asked: boards.pop().unwrap().urgent(), boards, store }
+        let (mut boards, links): (Vec<_>, _) =
+            join_all((0..=boards).map(start)).await.into_iter().unzip();
+        Shed { asked: boards.pop().unwrap().urgent(), boards, links, store }
     }
 
     fn env(&self) -> &Env {
@@ -205,16 +208,18 @@ async fn a_small_shuffle_keeps_moving_under_a_delay_that_begins_with_it() {
 
 #[tokio::test(start_paused = true)]
 async fn a_query_that_takes_the_link_has_it_at_once_and_leaves_look_ups_quick() {
-    let least_s = (40 * MB) as f64 / DOWN_BYTES_PER_S;
+    let (least_s, mut gain_s) = ((40 * MB) as f64 / DOWN_BYTES_PER_S, 0.0);
     for seed in 0..3 {
         let shed = Shed::rural(seed, 1).await;
         let paced = shed.run("short scan", async |it| scan(&it.bulk(), 40).await).await;
         let shed = Shed::rural(seed, 1).await;
         let query =
             shed.run("long query", async |it| scan(&it.bulk().taking_the_link(), 40).await).await;
-        assert!(query.took_s < 1.3 * least_s && query.took_s < paced.took_s);
+        assert!(query.took_s < 1.2 * least_s);
         assert!(query.look_up_ms(100) < 800);
+        gain_s += paced.took_s - query.took_s;
     }
+    assert!(gain_s > 1.0);
 }
 
 #[tokio::test(start_paused = true)]
@@ -584,7 +589,7 @@ async fn look_ups_clear_soon_after_an_outage() {
     };
     let (_, ended) = join(join_all((0..12).map(until_answered)), outage).await;
     println!("cleared in {:.1?}, after {} GETs", env.since(ended), bucket.usage().gets);
-    assert!(env.since(ended) < Duration::from_secs(5));
+    assert!(env.since(ended) < Duration::from_secs(2));
 }
 
 /// Shuffled rows are read by range, and such reads say nothing of whether the store is slow.
@@ -600,4 +605,45 @@ async fn a_worker_does_not_give_way_for_an_outage_that_its_node_has_seen_end() {
     let (began, shuffle) = (env.now(), worker.giving_way());
     try_join_all((0..100).map(|_| shuffle.get_range("rows", 0..300))).await.unwrap();
     assert!(env.since(began) < Duration::from_millis(100), "{:?}", env.since(began));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_store_that_says_slow_down_at_random_holds_no_read_back_for_long() {
+    for profile in [Profile::near(), Profile::rural()] {
+        let work = work_on_a_store_that_takes(Profile { throttled: 0.3, ..profile }, 1e9).await;
+        // With no throttle that takes 1.3 to 1.6 s, and with one that stays, 9.
+        assert!(work.waits[work.waits.len() * 95 / 100] < Duration::from_millis(2_200));
+    }
+}
+
+/// The median time for which each of so many `boards` fetches 4 MB, if it runs for 25 ms and then is `stalled`.
+async fn few_megabytes_s(boards: usize, stalled: Duration) -> f64 {
+    let mut times_s = Vec::new();
+    for seed in 0..21 {
+        let shed = Shed::rural(seed, boards).await;
+        let starve = async |link: &Link| loop {
+            shed.env().sleep(shed.env().jitter(Duration::from_millis(25))).await;
+            link.pause();
+            shed.env().sleep(stalled).await;
+            link.resume();
+        };
+        tokio::select! {
+            biased;
+            outcome = shed.run("4 MB", async |it| scan(&it.bulk(), 4).await) => times_s.push(outcome.took_s),
+            _ = join_all(shed.links[..boards].iter().map(starve)) => unreachable!(),
+        }
+    }
+    times_s.sort_by(f64::total_cmp);
+    times_s[times_s.len() / 2]
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_few_megabytes_do_not_crawl_on_an_idle_link() {
+    assert!(few_megabytes_s(1, Duration::ZERO).await < 1.5);
+    assert!(few_megabytes_s(4, Duration::ZERO).await < 3.0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_starved_processor_is_not_taken_for_a_full_queue() {
+    assert!(few_megabytes_s(1, Duration::from_millis(200)).await < 2.5);
 }

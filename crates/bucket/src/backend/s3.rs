@@ -514,6 +514,51 @@ mod tests {
         server.join().unwrap().iter().filter(|thread| !thread.is_finished()).count()
     }
 
+    /// The head of the first request that a proxy gets for a store at `endpoint`.
+    async fn as_a_proxy_sees_it(endpoint: &str) -> String {
+        let proxy = TcpListener::bind("127.0.0.1:0").unwrap();
+        let builder = AmazonS3Builder::new()
+            .with_endpoint(endpoint)
+            .with_allow_http(true)
+            .with_proxy_url(format!("http://user:word@{}", proxy.local_addr().unwrap()))
+            .with_access_key_id("key")
+            .with_secret_access_key("secret");
+        let clock = StoreClock::new(Env::system(), machine_time());
+        let store = S3::open_with(builder, "bucket", "", clock).unwrap();
+        let head = std::thread::spawn(move || {
+            let lines = BufReader::new(proxy.accept().unwrap().0).lines().map(|it| it.unwrap());
+            Vec::from_iter(lines.take_while(|line| !line.is_empty())).join("\n").to_lowercase()
+        });
+        assert!(store.get("key", None, None).await.is_err_and(|error| error.is_transient()));
+        head.join().unwrap()
+    }
+
+    #[tokio::test]
+    async fn a_proxy_is_told_where_to_go_and_is_given_its_password() {
+        for (endpoint, line) in [
+            ("http://127.0.0.1:9", "get http://127.0.0.1:9/bucket/key http/1.1"),
+            ("https://127.0.0.1:9", "connect 127.0.0.1:9 http/1.1"),
+        ] {
+            let head = as_a_proxy_sees_it(endpoint).await;
+            assert!(head.starts_with(line), "{head}");
+            assert!(head.contains("proxy-authorization: basic dxnlcjp3b3jk"), "{head}");
+        }
+    }
+
+    #[tokio::test]
+    async fn requests_one_after_another_share_a_connection() {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let (store, missing) = (open(&listener), reply("404 Not Found", NO_SUCH_KEY));
+        std::thread::spawn(move || {
+            let (only, _) = listener.accept().unwrap();
+            drop(listener);
+            serve(&only, &Barrier::new(1), &missing);
+        });
+        for _ in 0..200 {
+            assert!(store.get("key", None, None).await.unwrap().is_none());
+        }
+    }
+
     #[test]
     fn the_address_leaves_out_a_password_in_the_endpoint() {
         let builder = AmazonS3Builder::new().with_endpoint("https://key:hunter2@store:9000");

@@ -11,6 +11,7 @@
 
 mod base_delay;
 mod meter;
+mod pulse;
 mod upload;
 mod window;
 
@@ -23,6 +24,7 @@ use parking_lot::Mutex;
 
 use self::base_delay::{BaseDelay, Uptime};
 use self::meter::{Meter, Metered};
+use self::pulse::Pulse;
 pub(crate) use self::upload::{Progress, Upload};
 use self::window::{Answer, Window};
 use crate::store_clock::StoreClock;
@@ -87,6 +89,7 @@ pub(crate) struct Pacer {
     /// All flows together, in both directions.
     total: Meter,
     moved_bytes: AtomicU64,
+    pulse: Pulse,
     downloads: Watched<Downloads>,
     download_queue: tokio::sync::Mutex<()>,
     upload_window: Mutex<Window>,
@@ -158,6 +161,7 @@ impl Pacer {
             started: now,
             total: Meter::default(),
             moved_bytes: AtomicU64::default(),
+            pulse: Pulse::default(),
             downloads: Watched::new(Downloads { window, bytes_in_flight: 0, not_before: now }),
             download_queue: tokio::sync::Mutex::default(),
             upload_window: Mutex::new(Window::new(
@@ -262,13 +266,20 @@ impl Pacer {
 
     /// Notes how long the first byte of a piece `took`.
     pub(crate) fn note_download(&self, bytes: u64, took: Duration) {
+        let took = took.saturating_sub(self.pulse.unread_for(self.env.now()));
         let check = self.delays.lock().check.filter(|&(sent, _)| self.env.since(sent) < took);
         let took = check.map_or(took, |(_, of_empty_read)| took.min(of_empty_read));
         self.downloads.change(|Downloads { window, bytes_in_flight, .. }| {
             let is_window_full = *bytes_in_flight * 2 >= window.bytes();
             let answer = Answer { bytes: bytes.max(REQUEST_BYTES), took, is_window_full };
+            window.lend_if_link_is_free(&answer, self.base_delay());
             self.note_answer(window, answer);
         });
+    }
+
+    /// Runs beside the read of a piece, so that a wait for the processor is not taken for a queue at the link.
+    pub(crate) async fn watch_for_stalls<Never>(&self) -> Never {
+        if self.is_near() { std::future::pending().await } else { self.pulse.beat(&self.env).await }
     }
 
     /// Runs beside the read of a piece. A queue at the link delays every request, so if an empty read overtakes a slow

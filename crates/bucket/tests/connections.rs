@@ -1,0 +1,187 @@
+//! Light questions on a board that is seldom asked, when connections cost what real ones do. The store and the clock
+//! are simulated, and `--nocapture` prints the figures.
+#![cfg(test)]
+
+use std::time::Duration;
+
+use apiary_bucket::Bucket;
+use apiary_bucket::sim::{Link, Profile, SimStore, Site};
+use bytes::Bytes;
+use futures::future::{join, join_all};
+
+const ASKINGS: usize = 200;
+const IDLE: Duration = Duration::from_secs(20);
+const IN_USE: Duration = Duration::from_secs(3);
+
+/// So many reads of so many kB. Each is of a whole object or of a range.
+#[derive(Clone, Copy)]
+enum Reads {
+    Whole(usize, u64),
+    Ranges(usize, u64),
+}
+use Reads::{Ranges, Whole};
+
+/// The reads of the node and of its worker, round by round.
+type Question = &'static [[&'static [Reads]; 2]];
+
+/// These are like the traces of a slice of the farm.
+const LOOK_UP: Question = &[
+    [&[Whole(1, 25), Whole(3, 1)], &[Whole(1, 5)]],
+    [&[Whole(16, 1)], &[Whole(10, 25), Ranges(8, 3)]],
+    [&[Whole(1, 1)], &[Ranges(6, 3), Ranges(4, 25)]],
+];
+const ROUTINE: Question = &[
+    [&[Whole(1, 25), Whole(3, 1)], &[Whole(1, 5)]],
+    [&[Whole(16, 1)], &[Whole(10, 25), Ranges(10, 3), Ranges(4, 60)]],
+    [&[Whole(1, 1)], &[Ranges(10, 3), Ranges(10, 25), Ranges(2, 150), Ranges(1, 300)]],
+];
+
+struct Board {
+    store: SimStore,
+    node: (Bucket, Link),
+    worker: (Bucket, Link),
+}
+
+/// What the median question took, and the slowest but one in a hundred.
+#[derive(Debug)]
+struct Cost {
+    median_ms: u128,
+    p99_ms: u128,
+    requests: u64,
+    connections: u64,
+}
+
+impl Board {
+    /// One of 700.
+    async fn on(profile: Profile) -> Board {
+        let (store, site) =
+            (SimStore::new(0, profile), Site::new(100.0, 15.0, Duration::from_millis(250)));
+        let (node, worker) = (store.connect(), store.connect());
+        for kilobytes in [1, 5, 25, 1_000] {
+            let noise = (0..kilobytes * 1_000).map(|_| store.env().random_u64() as u8);
+            node.0.put(&kilobytes.to_string(), Bytes::from_iter(noise)).await.unwrap();
+        }
+        for (bucket, link) in [&node, &worker] {
+            link.join(&site);
+            bucket.keep_connections(7);
+            bucket.get("1").await.unwrap();
+        }
+        Board { store, node, worker }
+    }
+
+    async fn poll_for(&self, time: Duration) {
+        let (env, (node, _)) = (self.store.env(), &self.node);
+        let began = env.now();
+        while env.since(began) < time {
+            node.unhurried().get("board").await.unwrap();
+            self.worker.0.adopt(node.view());
+            env.sleep(Duration::from_secs(1)).await;
+        }
+    }
+
+    async fn ask(&self, question: Question) {
+        let (node, worker) = (self.node.0.urgent(), self.worker.0.urgent());
+        node.expect_reads();
+        worker.expect_reads();
+        for [of_node, of_worker] in question {
+            join(read(&node, of_node), read(&worker, of_worker)).await;
+            self.store.env().sleep(Duration::from_millis(10)).await;
+        }
+    }
+
+    async fn cost(&self, question: Question, asked_after: Duration) -> Cost {
+        let both = [&self.node, &self.worker];
+        let counts = || both.map(|(bucket, link)| (bucket.usage().gets, link.connections_opened()));
+        let (mut waits, mut requests, mut connections) = (Vec::new(), 0, 0);
+        self.poll_for(IDLE * 4).await;
+        for _ in 0..ASKINGS {
+            self.poll_for(asked_after).await;
+            let (began, before) = (self.store.env().now(), counts());
+            self.ask(question).await;
+            waits.push(self.store.env().since(began).as_millis());
+            for (after, before) in counts().into_iter().zip(before) {
+                requests += after.0 - before.0;
+                connections += after.1 - before.1;
+            }
+        }
+        waits.sort_unstable();
+        let [requests, connections] = [requests, connections].map(|it| it / ASKINGS as u64);
+        Cost {
+            median_ms: waits[ASKINGS / 2],
+            p99_ms: waits[ASKINGS * 99 / 100],
+            requests,
+            connections,
+        }
+    }
+}
+
+async fn read(bucket: &Bucket, round: &[Reads]) {
+    let each =
+        round.iter().flat_map(|&reads @ (Whole(count, _) | Ranges(count, _))| vec![reads; count]);
+    let read = async |reads| match reads {
+        Whole(_, kilobytes) => bucket.get(&kilobytes.to_string()).await,
+        Ranges(_, kilobytes) => bucket.get_range("1000", 0..kilobytes * 1_000).await,
+    };
+    assert!(join_all(each.map(read)).await.into_iter().all(|it| it.unwrap().is_some()));
+}
+
+#[tokio::test(start_paused = true)]
+async fn connections_add_little_to_a_question() {
+    for (name, question, asked_after, most_added_ms, most_connections) in [
+        ("look-up, idle", LOOK_UP, IDLE, 200, 85),
+        ("routine, idle", ROUTINE, IDLE, 270, 110),
+        ("look-up, in use", LOOK_UP, IN_USE, 60, 5),
+        ("routine, in use", ROUTINE, IN_USE, 100, 10),
+    ] {
+        let free = Board::on(Profile::rural()).await.cost(question, asked_after).await;
+        let real = Board::on(Profile::rural_tls()).await.cost(question, asked_after).await;
+        println!("{name}: {free:?} when connections are free, and {real:?}");
+        assert!(real.median_ms < free.median_ms + most_added_ms && real.p99_ms < free.p99_ms + 300);
+        assert!(real.connections <= most_connections && real.requests * 3 < free.requests * 4);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_board_that_is_no_longer_asked_opens_nothing_for_its_worker_and_next_to_nothing_for_its_polls()
+ {
+    let board = Board::on(Profile::rural_tls()).await;
+    board.poll_for(IDLE).await;
+    board.ask(ROUTINE).await;
+    let counts = || [&board.node, &board.worker].map(|(_, link)| link.connections_opened());
+    let (before, gets) = (counts(), board.worker.0.usage().gets);
+    board.poll_for(Duration::from_secs(300)).await;
+    assert!(counts()[0] <= before[0] + 5);
+    assert_eq!((counts()[1], board.worker.0.usage().gets), (before[1], gets));
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_early_copy_opens_no_connection_and_a_late_one_does() {
+    let board = Board::on(Profile::rural_tls()).await;
+    board.poll_for(IDLE * 4).await;
+    let (time, (worker, link)) = (Duration::from_millis(150), &board.worker);
+    board.store.set_profile(Profile { median: time, p99: time, ..Profile::rural_tls() });
+    let (before, worker) = (link.connections_opened(), worker.urgent());
+    read(&worker, &[Whole(20, 1)]).await;
+    assert_eq!(link.connections_opened() - before, 20);
+
+    board.poll_for(IDLE).await;
+    let mut is_first = true;
+    link.hold_back(move |_, _| std::mem::take(&mut is_first));
+    read(&worker, &[Whole(1, 1)]).await;
+    assert_eq!(link.connections_opened() - before, 22);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_read_that_is_spread_over_connections_gives_what_one_request_does() {
+    let board = Board::on(Profile::rural_tls()).await;
+    let (plain, worker) = (board.store.connect().0, board.worker.0.urgent());
+    for key in ["1000", "25", "missing"] {
+        for range in [1..42_002, 7..300_000, 900_000..1_200_000, 1_000_000..1_100_000] {
+            board.poll_for(IDLE).await;
+            let before = worker.usage().gets;
+            let spread = worker.get_range(key, range.clone()).await;
+            assert!(spread == plain.get_range(key, range.clone()).await, "{key} {range:?}");
+            assert!(worker.usage().gets > before + 1);
+        }
+    }
+}
