@@ -209,6 +209,10 @@ impl Bucket {
         Bucket { traffic, ..self.clone() }
     }
 
+    pub(crate) fn is_urgent(&self) -> bool {
+        matches!(self.traffic, Traffic::Urgent | Traffic::Ahead)
+    }
+
     pub(crate) fn least_window_bytes(&self) -> u64 {
         match self.traffic {
             Traffic::Bulk { least_window_bytes, .. } => least_window_bytes,
@@ -524,7 +528,7 @@ impl Bucket {
         let mut listing = Listing::of(Span { folder, after, before, token: None });
         while let Some(span) = listing.rest.take().map(Arc::new) {
             let asked = span.clone();
-            let page = self.request(Verb::List, 0, move |shared, line| {
+            let page = self.request(Verb::List, 0, None, move |shared, line| {
                 let asked = asked.clone();
                 async move { shared.backend.list(&asked, line).await }
             });
@@ -557,7 +561,7 @@ impl Bucket {
         for page in keys.chunks(KEYS_PER_DELETION) {
             self.unless_away()?;
             let page: Arc<[String]> = page.into();
-            self.request(Verb::Delete, 0, move |shared, _| {
+            self.request(Verb::Delete, 0, None, move |shared, _| {
                 let page = page.clone();
                 async move { shared.backend.delete(&page).await }
             })

@@ -32,6 +32,7 @@ mod pacing;
 mod prefetch;
 mod probe;
 mod race;
+mod request;
 pub mod sim;
 mod store_clock;
 mod survey;

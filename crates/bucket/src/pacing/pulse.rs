@@ -26,13 +26,28 @@ struct Beats {
     last: Option<(Moment, Duration)>,
 }
 
+/// Notes how late a beat is when it comes, or when its download ends before it.
+struct AwaitedBeat<'a> {
+    pulse: &'a Pulse,
+    env: &'a Env,
+}
+
+impl Drop for AwaitedBeat<'_> {
+    fn drop(&mut self) {
+        let (beats, now) = (&mut *self.pulse.beats.lock(), self.env.now());
+        if let Some(due) = beats.next.take().filter(|&due| due <= now) {
+            beats.last = Some((now, now - due));
+        }
+    }
+}
+
 impl Pulse {
     pub(super) async fn beat<Never>(&self, env: &Env) -> Never {
         let _alone = self.beating.lock().await;
         loop {
             let due = *self.beats.lock().next.insert(env.now() + BEAT);
+            let _awaited = AwaitedBeat { pulse: self, env };
             env.sleep_until(due).await;
-            self.beats.lock().last = Some((env.now(), env.since(due)));
         }
     }
 
