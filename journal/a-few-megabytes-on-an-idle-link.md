@@ -4,7 +4,7 @@
 
 On the whole farm, over a third of the scans' last tasks were fetching a few megabytes at 0.4 to 2 MB/s, while links were 15% full. The link carries 12.5, and 4 MB need about 0.5 s with the first round trip.
 
-We took that for the pacer's floor, and blamed starved processors, whose late answers would look like a queue. **Neither is needed.** On the simulated store, where nothing is starved, a board that is alone in its shed
+We took that for the pacer's floor, and blamed starved processors, whose late answers would look like a queue. The first is not needed, and [the second](#a-starved-processor) comes on top. On the simulated store, where nothing is starved, a board that is alone in its shed
 fetched 1 MB at 0.8 MB/s and 4 MB at 1.5. The window begins at 96 KiB, which is one request. One answer may move it by 18% at most, and two in five are slow by luck. So it grew by about 5% in a round trip.
 [The first tuning](bulk-transfers-give-way.md) had timed only fetches of 40 MB and more.
 
@@ -28,7 +28,7 @@ Each cell is the median time in seconds, over 4 to 40 seeds of the simulated `ru
 A phase of slow start is the quickest for a board that is alone. But where several start together it overshoots, the windows are halved, and they then crawl as before. The rule without phases
 also reopens a window that has shrunk by bad luck, and has no state. The last row is within the noise of the one above it, so we left it out.
 
-## Why it is not in the product
+## Why that was taken out again
 
 The row in bold was built, and taken out again by the commit "Leave the download window as it was", which can be reverted. With it `nodes_that_have_their_data_do_not_race_those_that_are_fetching_it` failed:
 a partly cold scan ran 37 attempts for 34 tasks, and fetched 1,407 MB for 1,320. We then found that it failed without the change too, with 35 attempts, since tasks had begun to record their times.
@@ -41,7 +41,39 @@ Without pacing they are 1.07 and 1.19. That scan ends sooner, in 1.09 times the 
 
 One test asked that a query which takes the link be quicker than a paced scan on each of three seeds. On one they now tie, at 3.7 s against the link's 3.2, so that commit asked for a second's gain over the three.
 
+## A starved processor
+
+We had dismissed this too soon. A simulated board that runs for 25 ms and then stands still, as under a control group's quota, took 5 s for 4 MB with stalls of 75 ms, and 30 s with stalls of 200. The farm's 0.4 MB/s lies between those.
+Seventeen such boards left their link half idle. Each answer that arrives during a stall looks late, and the window falls to its floor.
+
+A timer now beats every 20 ms beside bulk downloads, and the stall that has just ended is taken off an answer's time. On average the answer arrived half way through it, so we first took off half. That cured only half, since a late answer costs more than an early one gains.
+The kernel knows when bytes arrived, but asking needs unsafe code, and the simulation could not follow.
+
+## A loan
+
+The rule in bold changed the window for good, and so changed how long scans share a link. What is wanted is only a quick start. So the opening is now kept apart, as a loan: an answer under 0.9 of the base delay lends twice its size, one over 1.6 times takes half
+of its size back, and after twelve windows each byte repays a quarter. The window itself follows the old rule all along.
+
+Each cell is the median in seconds, over 4 to 40 seeds, and for crowds the 95th percentile of a look-up beside them, in ms.
+
+| | one, 4 MB | stalls of 75 ms | of 200 ms | four, 4 MB | 17, 1 MB | 17, 4 MB | 17, 30 MB | the same, stalls of 75 ms |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| as it was | 2.64 | 5.18 | 30.4 | 3.84, 437 | 2.20, 495 | 7.85, 532 | 47.9, 594 | 83.7, 485 |
+| half of a stall is taken off | 2.64 | 4.03 | 8.61 | the same | | | | 60.8, 484 |
+| all of it | 2.64 | 3.32 | 3.38 | the same | | | | 55.4, 513 |
+| and a loan for 6 MB, on answers under 0.8, by how far under | 1.50 | 1.21 | 1.62 | 2.86, 500 | 2.04, 529 | 7.02, 551 | 47.7, 573 | 55.9, 528 |
+| on any under the base delay, twice their size | 0.96 | 1.22 | 1.61 | 2.42, 532 | 2.05, 641 | 7.88, 705 | 49.9, 606 | 58.0, 535 |
+| under 0.9 | 1.06 | 1.19 | 1.76 | 2.31, 496 | 2.26, 620 | 8.21, 619 | 46.5, 593 | 56.4, 535 |
+| **the same for twelve windows** | 1.06 | 1.19 | 1.76 | 2.24, 534 | 2.26, 620 | 8.66, 626 | 48.6, 571 | 60.2, 502 |
+
+The gentlest loan does nothing on a store whose times vary little, where 4 MB stay at 1.75 s; the chosen one takes 1.10. With handshakes and slow start they went from 3.4 s to 1.6.
+A loan that ends by bytes lasts eight seconds in a crowd, which is why it ends by windows.
+
+`neither_of_a_scan_and_a_shuffle_starves_the_other` allows 75 s, and failed once with the loan for 6 MB. Over 16 seeds it takes 66.5 s without a loan and 68.5 with either kind, give or take 4 for one seed.
+So that it passes now does not show that the last row is better, and the loan may cost 3% there.
+
 ## What is left
 
-- 4 MB still take over twice the 0.5 s. A first window that fitted a lone board would jam a shed in which all start together, and a board cannot know which case it is in before its first answer.
-- The time for which a thread waits for a core still counts as delay. [Fewer busy threads](one-core-for-the-light-question.md) make it shorter, and it was not measured apart.
+- 4 MB still take twice the 0.5 s. A first window that fitted a lone board would jam a shed in which all start together, and a board cannot know which case it is in before its first answer.
+- A process that never pauses for 3 s gets no second loan. Stalls are not taken off the delays that uploads measure.
+- None of this has been seen on the whole farm.

@@ -31,12 +31,35 @@ We had expected the rate to be the cure. By itself it only halved what was sent:
 **It costs something on a near store,** where retries were cheap and no copies were sent. The same work is done with half of the requests, but the unluckiest look-up takes 2.7 s and not 0.7, since nodes do not get equal rates.
 With little allowed, 1.6 times that is still sent. Second attempts do not wait for a turn, so that they cannot be starved by new requests.
 
+## A store that says it at random
+
+[An independent test](testing-races-disks-and-throttling.md) had the store say `SlowDown` to three requests in ten, however few were sent. The rate then fell to its floor and stayed there.
+One node cannot tell that from a store that 700 nodes overload, since in neither case does its own rate change the share. All nodes together can, and they share the store's clock.
+
+Each cell of the first three columns has what was sent, as a multiple of what the store takes, and the longest look-up. The others have the median and the 95th percentile.
+
+| | `rural`, 1,000 | `rural`, 300 | `near`, 3,000 | `near`, 30% at random | `rural`, the same |
+| --- | --- | --- | --- | --- | --- |
+| no throttle | 2.49, 4.8 s | 3.04, 12.6 s | 2.32, 0.7 s | 0.35, 1.60 s | 0.58, 1.31 s |
+| the throttle above | 1.12, 2.7 | 1.57, 5.2 | 1.22, 2.7 | 8.35, 9.17 | 8.43, 10.1 |
+| a rate that falls by more the higher it is | 1.14, 2.5 | 1.42, 8.7 | 1.20, 2.7 | 5.46, 7.02 | 5.89, 8.14 |
+| a node gives up by itself once half of its rate has not helped | 1.35, 2.4 | 1.66, 6.7 | 1.68, 2.4 | 0.36, 1.96 | 0.60, 1.84 |
+| all lift their limits together, and put them back if the share rises | 1.12, 2.7 | 1.81, 5.2 | 1.21, 3.2 | 0.35, 1.75 | 0.58, 1.58 |
+| that with the third row, rarer trials, and no count of a limit's first second | 1.14, 2.5 | 1.67, 5.8 | 1.20, 2.8 | 0.35, 1.78 | 0.59, 1.50 |
+| **and a limit ends only once 300 in a row are taken** | 1.08, 2.7 | 1.51, 6.2 | 1.28, 0.6 | 0.35, 1.78 | 0.59, 1.50 |
+
+A node that gives up by itself squeezes the others, which then give up too. The last row was a surprise: limits had been ending on a lucky run of 60, and each time let a whole queue go. That, and not unequal rates, was the near store's 2.7 s.
+If over half are refused there is no trial, and the old fault remains.
+
 ## After an outage
 
 On the whole farm, light questions took up to 32 s to clear after a minute's outage. The bucket's own retries are not the cause: twelve simulated look-ups that waited through one had cleared 3.1 s after it, and do so after 3.5 s now.
 
 We did find, by reading, that a query worker could remember an outage for good. Only reads of whole objects are timed, and it makes few. Meanwhile it read a shuffle's ranges two at a time, and sent no copies.
 It now takes its node's word that the store is quick. That may be why two scans had not ended 40 s after the outage, but it is not shown, and nor is the cause of the 32 s.
+
+Most of those 3.5 s were requests that slept out their pause. The first answer after 24 failures in a row now wakes them all, and the twelve clear in 1.3 s.
+OUTAGE
 
 ## What else S3 does
 
@@ -50,5 +73,7 @@ None of these has been tried on S3 itself, only on replies that we scripted from
 | A wrong region or an expired token looked like an outage, so a node waited for ever. | They are errors of the settings and of access. |
 
 ## Not done
+
+A directory bucket's requests are signed again wrongly on a node whose clock is over two minutes out, by reading: that uses the node's own key, and not the session's.
 
 `hedge`, `backpressure` and `pacing` still each estimate the delay. They want different things of it: a high percentile by verb, a median of the last few that forgets an outage at once, and the lowest median of minutes.
