@@ -137,11 +137,10 @@ impl Bucket {
     where
         F: Future<Output = Result<T>> + Send + 'static,
     {
-        self.spawn(self.clone().request_here(verb, body_bytes, progress, attempt)).await
+        self.spawn(self.clone().send_in_turn(verb, body_bytes, progress, attempt)).await
     }
 
-    /// The same, for a task that is on that runtime already.
-    pub(crate) async fn request_here<T: Reply, F>(
+    async fn send_in_turn<T: Reply, F>(
         self,
         verb: Verb,
         body_bytes: usize,

@@ -223,33 +223,23 @@ impl Bucket {
         let key: Arc<str> = key.into();
         let asked_bytes = range.as_ref().map_or(0, |it| it.end.saturating_sub(it.start) as usize);
         let _awaited = self.flow().is_none().then(|| self.shared.awaiting(asked_bytes));
-        // The body is read by the same task, which spares two threads a wake-up and frees the connection sooner.
-        let bucket = self.clone();
-        self.spawn(async move {
-            let mut rounds_left = ROUNDS;
-            loop {
-                let (key, asked) = (key.clone(), range.clone());
-                let start = bucket.clone().request_here(
-                    Verb::Get,
-                    asked_bytes,
-                    None,
-                    move |shared, line| {
-                        let (key, asked) = (key.clone(), asked.clone());
-                        async move { shared.backend.get(&key, asked, line).await }
-                    },
-                );
-                let Some(download) = start.await? else { return Ok(None) };
-                rounds_left -= 1;
-                match bucket.receive(download, range.clone()).await {
-                    Err(error) if error.is_transient() && rounds_left > 0 => {}
-                    received => return received.map(Some),
-                }
+        let mut rounds_left = ROUNDS;
+        loop {
+            let (key, asked) = (key.clone(), range.clone());
+            let start = self.request(Verb::Get, asked_bytes, None, move |shared, line| {
+                let (key, asked) = (key.clone(), asked.clone());
+                async move { shared.backend.get(&key, asked, line).await }
+            });
+            let Some(download) = start.await? else { return Ok(None) };
+            rounds_left -= 1;
+            match self.spawn(self.clone().receive(download, range.clone())).await {
+                Err(error) if error.is_transient() && rounds_left > 0 => {}
+                received => return received.map(Some),
             }
-        })
-        .await
+        }
     }
 
-    async fn receive(&self, download: Download, range: Option<Range<u64>>) -> Result<Object> {
+    async fn receive(self, download: Download, range: Option<Range<u64>>) -> Result<Object> {
         let Download { size_bytes, last_modified, mut body } = download;
         let range = clamp(range, size_bytes);
         let expected = (range.end - range.start) as usize;
