@@ -157,7 +157,7 @@ impl Bucket {
     pub(crate) fn new(backend: impl Backend, clock: StoreClock) -> Bucket {
         let shared = Shared {
             backend: Box::new(backend),
-            backpressure: Backpressure::new(clock.env().clone()),
+            backpressure: Backpressure::new(clock.clone()),
             pacer: Arc::new(Pacer::new(clock.clone())),
             doubled_reads: Semaphore::new(DOUBLED_READS_AT_ONCE),
             early_hedges: Semaphore::new(EARLY_HEDGES_AT_ONCE),
@@ -207,6 +207,10 @@ impl Bucket {
         let flow = self.flow().cloned().unwrap_or_default();
         let traffic = Traffic::Bulk { flow, least_window_bytes: WHOLE_LINK_WINDOW_BYTES };
         Bucket { traffic, ..self.clone() }
+    }
+
+    pub(crate) fn is_urgent(&self) -> bool {
+        matches!(self.traffic, Traffic::Urgent | Traffic::Ahead)
     }
 
     pub(crate) fn least_window_bytes(&self) -> u64 {
@@ -335,6 +339,17 @@ impl Bucket {
     pub fn keep_connections(&self, count: usize) {
         *self.shared.idle_connections.lock() = Some(count);
         self.shared.backend.keep_connections(count);
+    }
+
+    /// Says that a person's query is about to make many reads. If connections take long to open, some are opened now.
+    pub fn expect_reads(&self) {
+        if let Some(pool) = self.shared.costly_connections()
+            && !self.is_near()
+            && self.slowness().is_none()
+        {
+            let _runtime = self.shared.runtime.enter();
+            pool.open_ahead();
+        }
     }
 
     pub(crate) fn idle_connections(&self) -> Option<usize> {
@@ -513,9 +528,9 @@ impl Bucket {
         let mut listing = Listing::of(Span { folder, after, before, token: None });
         while let Some(span) = listing.rest.take().map(Arc::new) {
             let asked = span.clone();
-            let page = self.request(Verb::List, 0, move |shared| {
+            let page = self.request(Verb::List, 0, None, move |shared, line| {
                 let asked = asked.clone();
-                async move { shared.backend.list(&asked).await }
+                async move { shared.backend.list(&asked, line).await }
             });
             visit(listing.take(&span, page.await?)?);
         }
@@ -546,7 +561,7 @@ impl Bucket {
         for page in keys.chunks(KEYS_PER_DELETION) {
             self.unless_away()?;
             let page: Arc<[String]> = page.into();
-            self.request(Verb::Delete, 0, move |shared| {
+            self.request(Verb::Delete, 0, None, move |shared, _| {
                 let page = page.clone();
                 async move { shared.backend.delete(&page).await }
             })

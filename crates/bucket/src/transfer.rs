@@ -6,30 +6,27 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::{FutureExt, StreamExt, TryStreamExt, stream};
-use tokio::sync::{SemaphorePermit, oneshot};
+use futures::stream::{BoxStream, FuturesOrdered};
+use futures::{StreamExt, TryStreamExt, stream};
 
 use crate::backend::{Condition, Download, Written, clamp};
 use crate::bucket::{IfBusy, Precedence, Shared, Traffic};
-use crate::hedge::Haste;
 use crate::pacing::{Flow, Piece, Progress, Upload};
-use crate::{Bucket, Error, Object, Result, Verb, hedge};
+use crate::request::SMALL_REPLY_BYTES;
+use crate::{Bucket, Error, Object, Result, Verb};
 
 /// How long the body of an answer may stand still before it is asked for again.
 const BODY_STALL_LIMIT: Duration = Duration::from_secs(10);
 /// How often to start over when a body breaks off.
 const ROUNDS: u32 = 5;
-/// An urgent read takes one more permit to be copied early for each so many bytes.
-const BYTES_PER_EARLY_HEDGE: usize = 64 << 10;
 /// How many pieces of one bulk download may have arrived while an earlier one is awaited.
 const PIECES_AHEAD: usize = 64;
 /// Nothing is ever written here. Reading it measures the delay during a bulk transfer.
 const EMPTY_KEY: &str = "hints/_swarm/empty";
-/// On a rural link about one request in a hundred takes longer than this, where one in ten is ordinarily copied.
-const UNHURRIED_COPY_AFTER: Duration = Duration::from_millis(500);
-/// A rural link carries this many bytes in a second, and about a tenth of that without a queue.
-const LINK_BYTES_PER_SECOND: usize = 12 << 20;
-
+/// An urgent read that is larger is spread over up to so many connections.
+const MOST_STRIPES: u64 = 8;
+/// With more bytes than this under way, it is the link that takes the time.
+const STRIPED_BELOW_BYTES: u64 = 1_500_000;
 /// Counts so many bytes as awaited, until it is dropped.
 struct Awaited<'a>(&'a AtomicUsize, usize);
 
@@ -46,51 +43,6 @@ impl Shared {
         self.awaited_bytes.fetch_add(bytes, Relaxed);
         Awaited(&self.awaited_bytes, bytes)
     }
-
-    /// How long a request must have waited before it is copied, because the store is slow or because this
-    /// process's own reads queue at a thin link. A copy would only lengthen either queue.
-    fn least_wait_for_a_copy(&self) -> Duration {
-        let queued_bytes =
-            self.awaited_bytes.load(Relaxed).saturating_sub(LINK_BYTES_PER_SECOND / 10);
-        let at_the_link = match self.pacer.is_near() {
-            true => Duration::ZERO,
-            false => Duration::from_secs_f64(queued_bytes as f64 / LINK_BYTES_PER_SECOND as f64),
-        };
-        at_the_link
-            .min(hedge::LONGEST_HEDGE / 2)
-            .max(self.backpressure.slowness().unwrap_or_default() * 3)
-    }
-
-    /// The most haste for which an urgent request finds room. Keep the permit until it has been answered.
-    fn haste(
-        &self,
-        verb: Verb,
-        body_bytes: usize,
-    ) -> Option<((Haste, Duration), SemaphorePermit<'_>)> {
-        let median = self.timings.lock().median_for_haste(verb)?;
-        Haste::suiting(verb, body_bytes).iter().find_map(|&haste| {
-            let room =
-                if haste == Haste::Doubled { &self.doubled_reads } else { &self.early_hedges };
-            let permit = room.try_acquire_many(1 + (body_bytes / BYTES_PER_EARLY_HEDGE) as u32);
-            Some(((haste, median), permit.ok()?))
-        })
-    }
-
-    fn note_answer(&self, verb: Verb, body_bytes: usize, took: Duration, is_bulk: bool) {
-        let mut timings = self.timings.lock();
-        // The time of a paced upload says nothing of how long another may take.
-        if !(is_bulk && verb == Verb::Put) || self.pacer.is_near() {
-            timings.record(verb, body_bytes, took);
-        }
-        let reads = timings.reads().filter(|_| verb == Verb::Get);
-        drop(timings);
-        if let Some(reads) = reads {
-            self.pacer.note_median(reads.median, reads.is_reliable());
-            if is_bulk {
-                self.pacer.note_download(body_bytes as u64, took);
-            }
-        }
-    }
 }
 
 impl Bucket {
@@ -106,10 +58,10 @@ impl Bucket {
         let progress = Progress::default();
         let upload = Upload::new(bytes, &self.shared.pacer, self.flow(), &progress);
         let body_bytes = upload.bytes.len();
-        let attempt = move |shared: Arc<Shared>| {
+        let attempt = move |shared: Arc<Shared>, line| {
             let (key, upload) = (key.clone(), upload.clone());
             async move {
-                match shared.backend.put(&key, upload, condition).await? {
+                match shared.backend.put(&key, upload, condition, line).await? {
                     Written::Refused if condition == Condition::Always => {
                         Err(Error::Unavailable(format!("another request for {key} was in the way")))
                     }
@@ -130,14 +82,14 @@ impl Bucket {
             }
         };
         let Some(flow) = self.flow().cloned() else {
-            return self.request_with(Verb::Put, body_bytes, Some(progress), attempt).await;
+            return self.request(Verb::Put, body_bytes, Some(progress), attempt).await;
         };
         // A caller that is not polled for a while would keep its turn from all others.
         let bucket = self.clone();
         self.spawn(async move {
             let pacer = &bucket.shared.pacer;
             let _metered = pacer.begin();
-            let put = bucket.request_with(Verb::Put, body_bytes, Some(progress.clone()), attempt);
+            let put = bucket.request(Verb::Put, body_bytes, Some(progress.clone()), attempt);
             tokio::select! {
                 biased;
                 written = pacer.upload_in_turn(&flow, body_bytes, &progress, put) => written,
@@ -163,11 +115,32 @@ impl Bucket {
         range: Option<Range<u64>>,
     ) -> Result<Option<Object>> {
         let Some(flow) = self.flow().cloned() else {
-            return self.download_at_once(key, range).await;
+            return match range.clone().and_then(|range| self.stripes(range)) {
+                Some(stripes) => {
+                    let fetch = |stripe| self.download_at_once(key, Some(stripe));
+                    let parts = FuturesOrdered::from_iter(stripes.into_iter().map(fetch));
+                    self.put_together(key, range, parts.boxed()).await
+                }
+                None => self.download_at_once(key, range).await,
+            };
         };
         // A caller that is not polled for a while would keep its place in the pacer's queue from all others.
         let (bucket, key) = (self.clone(), key.to_owned());
         self.spawn(async move { bucket.download_in_pieces(&flow, &key, range).await }).await
+    }
+
+    /// Cuts up an urgent read that one new connection would need several round trips for.
+    fn stripes(&self, Range { start, end }: Range<u64>) -> Option<Vec<Range<u64>>> {
+        let (bytes, awaited_bytes) =
+            (end.saturating_sub(start), self.shared.awaited_bytes.load(Relaxed));
+        let is_worth_it = self.is_urgent()
+            && bytes > SMALL_REPLY_BYTES
+            && bytes.saturating_add(awaited_bytes as u64) < STRIPED_BELOW_BYTES
+            && self.shared.costly_connections()?.widest_idle_bytes() * 3 < bytes
+            && self.slowness().is_none();
+        let count = bytes.div_ceil(SMALL_REPLY_BYTES).min(MOST_STRIPES);
+        let at = |stripe| start + bytes * stripe / count;
+        is_worth_it.then(|| (0..count).map(|stripe| at(stripe)..at(stripe + 1)).collect())
     }
 
     async fn download_in_pieces(
@@ -187,6 +160,7 @@ impl Bucket {
                 biased;
                 part = self.download_at_once(key, Some(start..start + piece.bytes)) => part,
                 never = pacer.check_if_slow(check) => never,
+                never = pacer.watch_for_stalls() => never,
             };
             drop(piece);
             part
@@ -207,11 +181,19 @@ impl Bucket {
             let next = start + piece.bytes;
             Some(((start, piece), next))
         });
-        let mut parts = pieces.map(fetch).buffered(PIECES_AHEAD).boxed();
-        if first.is_none() {
-            first = parts.try_next().await?.flatten();
-        }
-        let Some(first) = first else { return Ok(None) };
+        let first = stream::iter(first.map(|it| Ok(Some(it))));
+        let parts = first.chain(pieces.map(fetch).buffered(PIECES_AHEAD));
+        self.put_together(key, range, parts.boxed()).await
+    }
+
+    /// `range` of the object at `key`, from the replies to reads of its `parts`.
+    async fn put_together(
+        &self,
+        key: &str,
+        range: Option<Range<u64>>,
+        mut parts: BoxStream<'_, Result<Option<Object>>>,
+    ) -> Result<Option<Object>> {
+        let Some(first) = parts.try_next().await?.flatten() else { return Ok(None) };
         let within = clamp(range.clone(), first.size_bytes);
         let length = (within.end - within.start) as usize;
         if first.bytes.len() == length {
@@ -244,9 +226,9 @@ impl Bucket {
         let mut rounds_left = ROUNDS;
         loop {
             let (key, asked) = (key.clone(), range.clone());
-            let start = self.request(Verb::Get, asked_bytes, move |shared| {
+            let start = self.request(Verb::Get, asked_bytes, None, move |shared, line| {
                 let (key, asked) = (key.clone(), asked.clone());
-                async move { shared.backend.get(&key, asked).await }
+                async move { shared.backend.get(&key, asked, line).await }
             });
             let Some(download) = start.await? else { return Ok(None) };
             rounds_left -= 1;
@@ -274,100 +256,5 @@ impl Bucket {
             return Err(Error::Unavailable(format!("received {got} bytes of {expected}")));
         }
         Ok(Object { bytes: bytes.into(), size_bytes, last_modified })
-    }
-
-    pub(crate) async fn request<T, F>(
-        &self,
-        verb: Verb,
-        body_bytes: usize,
-        attempt: impl Fn(Arc<Shared>) -> F + Send + Sync + 'static,
-    ) -> Result<T>
-    where
-        T: Send + 'static,
-        F: Future<Output = Result<T>> + Send,
-    {
-        self.request_with(verb, body_bytes, None, attempt).await
-    }
-
-    async fn request_with<T, F>(
-        &self,
-        verb: Verb,
-        body_bytes: usize,
-        progress: Option<Progress>,
-        attempt: impl Fn(Arc<Shared>) -> F + Send + Sync + 'static,
-    ) -> Result<T>
-    where
-        T: Send + 'static,
-        F: Future<Output = Result<T>> + Send,
-    {
-        let (shared, is_bulk) = (self.shared.clone(), self.flow().is_some());
-        let is_urgent = matches!(self.traffic, Traffic::Urgent | Traffic::Ahead);
-        let patience = match self.traffic {
-            Traffic::Unhurried => UNHURRIED_COPY_AFTER,
-            _ => Duration::ZERO,
-        };
-        let may_wait = verb != Verb::Put
-            && (!matches!(self.traffic, Traffic::Ordinary)
-                || self.precedence == Precedence::GivesWay);
-        let send = async move {
-            let throttle = &shared.backpressure.throttle;
-            if may_wait {
-                throttle.take_turn().await;
-            }
-            // Ranges of data files come in bursts that fill a thin link, which is no fault of the store's.
-            let timing =
-                (verb == Verb::Get && body_bytes == 0).then(|| shared.backpressure.time_read());
-            let is_near = shared.pacer.is_near();
-            let mut schedule = shared.timings.lock().schedule(verb, body_bytes, is_near);
-            let haste = (is_urgent && !is_near && throttle.allows_haste())
-                .then(|| shared.haste(verb, body_bytes));
-            let (haste, _permit) = haste.flatten().unzip();
-            schedule.haste = haste;
-            let mut is_first = true;
-            let counted_attempt = || {
-                let mut usage = shared.usage.lock();
-                usage.count(verb, 1);
-                usage.bytes_written += if verb == Verb::Put { body_bytes as u64 } else { 0 };
-                let is_first = std::mem::take(&mut is_first);
-                attempt(shared.clone()).inspect(move |outcome| {
-                    if is_first {
-                        throttle.note(outcome.as_ref().is_err_and(Error::asks_to_slow_down));
-                    }
-                })
-            };
-            let (env, least_wait) =
-                (shared.clock.env(), || shared.least_wait_for_a_copy().max(patience));
-            let answer =
-                hedge::persist(env, schedule, least_wait, progress.as_ref(), counted_attempt).await;
-            if let Some(timing) = timing {
-                timing.finish();
-            }
-            let answer = answer?;
-            if verb == Verb::Get {
-                *shared.last_read.lock() = Some(env.now());
-            }
-            // The quicker of two requests would make the store seem nearer than it is.
-            if let Some(took) = answer.took.filter(|_| !matches!(haste, Some((Haste::Doubled, _))))
-            {
-                shared.note_answer(verb, body_bytes, took, is_bulk);
-            }
-            Ok(answer.value)
-        };
-        let Bucket { shared, precedence, .. } = self.clone();
-        self.spawn(async move {
-            let turn = match (precedence, verb) {
-                (Precedence::GivesWay, Verb::Get) => shared.backpressure.give_way().await,
-                _ => None,
-            };
-            let Some(turn) = turn else { return send.await };
-            // The store works on a read even if its caller has gone, so it keeps its turn to the end.
-            let (answered, answer) = oneshot::channel();
-            shared.runtime.spawn(async move {
-                answered.send(send.await).ok();
-                drop(turn);
-            });
-            answer.await.unwrap_or_else(|_| Err(Error::Unavailable("the node is stopping".into())))
-        })
-        .await
     }
 }
