@@ -12,8 +12,6 @@ use crate::{Bucket, Object};
 
 /// What has not been read by then is dropped.
 const KEPT_FOR: Duration = Duration::from_secs(3);
-/// After this many announcements in a row of which nothing was read, they are only noted, until something is.
-const MOST_IN_VAIN: u32 = 3;
 /// The most that is kept of the ranges that have been read ahead.
 const MOST_AHEAD_BYTES: u64 = 8 << 20;
 
@@ -23,7 +21,6 @@ type Request = Shared<BoxFuture<'static, Option<Object>>>;
 pub(crate) struct Prefetched {
     /// By the keys that were announced lately.
     announced: BTreeMap<String, Announced>,
-    in_vain: u32,
     /// By key, start and end.
     read_ahead: BTreeMap<(String, u64, u64), Request>,
 }
@@ -49,12 +46,22 @@ impl Bucket {
         Bucket { traffic: Traffic::Ahead, ..self.clone() }
     }
 
+    /// Starts such a read of `range`, unless one is under way or its object has been [prefetched](Bucket::prefetch).
+    pub fn start_reading(&self, key: &str, range: &Range<u64>) {
+        if self.prefetched().lock().announced.get(key).is_none_or(Announced::has_failed) {
+            drop(self.reading_ahead().read_ahead_of(key, range));
+        }
+    }
+
     /// Starts such a read if this handle is [reading ahead](Bucket::reading_ahead), and otherwise takes one over.
     pub(crate) fn read_ahead_of(&self, key: &str, range: &Range<u64>) -> Option<Request> {
         let reads = &mut self.prefetched().lock().read_ahead;
         let name = (key.to_owned(), range.start, range.end);
         if !matches!(self.traffic, Traffic::Ahead) {
             return reads.remove(&name);
+        }
+        if let Some(request) = reads.get(&name) {
+            return Some(request.clone());
         }
         let lengths = reads.keys().chain([&name]).map(|(_, start, end)| end.saturating_sub(*start));
         (lengths.fold(0, u64::saturating_add) <= MOST_AHEAD_BYTES).then_some(())?;
@@ -81,13 +88,11 @@ impl Bucket {
         for key in &keys {
             let (bucket, own_key) = (self.clone(), key.clone());
             let fetch = async move { bucket.download(&own_key, None).await.ok()? };
-            let request =
-                (prefetched.in_vain < MOST_IN_VAIN).then(|| self.spawn(fetch).boxed().shared());
+            let request = Some(self.spawn(fetch).boxed().shared());
             prefetched
                 .announced
                 .insert(key.clone(), Announced { request, ranges_read: Vec::new() });
         }
-        prefetched.in_vain = prefetched.in_vain.saturating_add(1);
         let bucket = self.clone();
         let expire = async move {
             bucket.env().sleep(KEPT_FOR).await;
@@ -101,9 +106,8 @@ impl Bucket {
     /// kept anything.
     pub(crate) async fn prefetched_for(&self, key: &str, range: &Range<u64>) -> Option<Object> {
         let request = {
-            let Prefetched { announced, in_vain, .. } = &mut *self.prefetched().lock();
+            let announced = &mut self.prefetched().lock().announced;
             let Announced { request, ranges_read } = announced.get_mut(key)?;
-            *in_vain = 0;
             request.take_if(|_| ranges_read.contains(range));
             ranges_read.extend((!matches!(self.traffic, Traffic::Ahead)).then(|| range.clone()));
             request.clone()?

@@ -7,6 +7,7 @@ use apiary_dialect::session;
 use apiary_exec::error::Result;
 use apiary_exec::runtime::{Compute, Config, Permit, Runner};
 use apiary_exec::scan::{CacheCounts, Reader};
+use apiary_table::DataFile;
 use apiary_upkeep::packs::Pace;
 use apiary_upkeep::partials::{Limits, Partials};
 use chrono::SubsecRound;
@@ -49,6 +50,13 @@ impl Resources {
         let reader = Reader::new(bucket.object_store(), runner.memory.cache_bytes() as u64)
             .with_disk(disk_cache, bucket.env());
         Ok(Resources::new(bucket, Arc::new(reader), Arc::new(runner)))
+    }
+
+    /// Starts to fetch what it takes to open `file`, unless that is at hand. Nothing is decoded.
+    pub fn start_opening(&self, file: &DataFile) {
+        if let Some(range) = self.reader.lacks_to_open(&file.into()) {
+            self.bucket.start_reading(&file.key, &range);
+        }
     }
 
     pub fn new(bucket: Bucket, reader: Arc<Reader>, runner: Arc<Runner>) -> Resources {

@@ -12,18 +12,19 @@ use tokio::io::{AsyncRead, AsyncWrite};
 use crate::distributed::swarm;
 use crate::engine::Engine;
 use crate::worker::{self, Handler, OWN_CALLS, Retirement, Worker, handler};
-use crate::{early, packer, pg_catalog, plan, planning, read_ahead, views, write};
+use crate::{early, new_files, packer, pg_catalog, plan, planning, read_ahead, views, write};
 
 fn handlers() -> Vec<Handler> {
     let mut handlers = vec![
+        handler::<early::AllowDecoding>(),
         handler::<early::OptimiseEarly>(),
+        handler::<new_files::FetchNewFiles>(),
         handler::<packer::Merge>(),
         handler::<pg_catalog::CheckSyntax>(),
         handler::<pg_catalog::Describe>(),
         handler::<pg_catalog::Inspect>(),
         handler::<pg_catalog::ParseInspection>(),
         handler::<plan::Anticipate>(),
-        handler::<plan::Prefetch>(),
         handler::<plan::DiscardSummary>(),
         handler::<planning::Plan>(),
         handler::<plan::Start>(),

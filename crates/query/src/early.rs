@@ -1,22 +1,27 @@
 //! [Optimising](crate::optimised) a query as it arrives, while the ledgers are read.
 //!
-//! That needs only the tables' definitions, and those seldom change. So it is done once, with whatever versions the worker
+//! That needs only the tables' definitions, and those seldom change. So it is done once, with whatever versions the node
 //! last saw. The plan that [reads ahead](crate::read_ahead) and the real one both begin from it, each with its own
 //! versions in place of those.
 
 use std::collections::BTreeSet;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use apiary_exec::error::{Result, Retry};
 use apiary_exec::wire::Held;
+use apiary_planner::catalog::Newest;
 use apiary_table::{Snapshot, TableName};
+use apiary_upkeep::packs::Pace;
 use chrono::{DateTime, Utc};
 use datafusion::execution::SessionState;
 use serde::{Deserialize, Serialize};
+use tokio_util::sync::CancellationToken;
 
 use crate::optimised::{Optimised, Snapshots};
 use crate::request::Request;
 use crate::worker::{Call, Context, Permit, Session};
+
+const SMALL_TABLE_BYTES: u64 = 256 << 10;
 
 /// A query that was optimised before its versions were known.
 pub(crate) struct Early {
@@ -26,20 +31,35 @@ pub(crate) struct Early {
     start_time: Option<DateTime<Utc>>,
     /// How many names the optimiser has made up for its columns. Those that it makes up later must be others.
     aliases_used: usize,
+    /// Is cancelled once the query's id is known to have no job.
+    pub(crate) hold: CancellationToken,
+    /// The versions for which [new files](crate::new_files) have been asked for.
+    pub(crate) recent: OnceLock<Snapshots>,
+}
+
+/// What the node has of such a query.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Begun {
+    pub(crate) early: Held<Early>,
+    /// The tables of which it wants only [rows that have settled](Newest::is_of_the_past).
+    pub(crate) wants_the_past_of: BTreeSet<TableName>,
 }
 
 impl Early {
-    /// Optimises `request`, which is likely to read the tables with these `names`, if the worker has seen them all.
+    /// Optimises `request`, which is likely to read the tables of which the node last saw these `snapshots`.
     /// Whatever is wrong with the query is left for its real plan to find, unless the attempt must begin again.
     pub(crate) async fn of(
         request: &Request,
-        names: &BTreeSet<TableName>,
+        snapshots: &[Snapshot],
         permit: &Permit,
-    ) -> Result<Option<Held<Early>>> {
+    ) -> Result<Option<Begun>> {
         use Retry::{CrowdedOut, CutShort, WorkerLost};
-        let session = Session::as_last_seen(names, request.time_zone.clone(), permit.client());
-        let Some(session) = session.await else { return Ok(None) };
-        match permit.call(OptimiseEarly { session, sql: request.sql.clone() }).await {
+        let optimise = async {
+            let session =
+                Session::of_snapshots(snapshots, request.time_zone.clone(), permit.client());
+            permit.call(OptimiseEarly { session: session.await?, sql: request.sql.clone() }).await
+        };
+        match optimise.await {
             Err(error)
                 if matches!(error.retry(), Some(CutShort | CrowdedOut | WorkerLost { .. })) =>
             {
@@ -56,21 +76,37 @@ impl Early {
         session: &Session,
         state: &mut SessionState,
     ) -> Result<Option<Optimised>> {
-        let tables = session.tables.by_name()?;
+        if !session.tables.are_all_named() || session.start_time.is_some() {
+            return Ok(None);
+        }
+        let Some(optimised) = self.over(&session.tables.by_name()?)? else { return Ok(None) };
+        state.execution_props_mut().query_execution_start_time = self.start_time;
+        state.execution_props().alias_generator.update_min_id(self.aliases_used);
+        Ok(Some(optimised))
+    }
+
+    /// The query over other versions of its `tables`, if those have the same definitions.
+    pub(crate) fn over(&self, tables: &Snapshots) -> Result<Option<Optimised>> {
         let is_alike =
             |((name, ours), (its_name, theirs)): ((_, &Arc<Snapshot>), (_, &Arc<Snapshot>))| {
                 name == its_name && ours.definition() == theirs.definition()
             };
-        if !session.tables.are_all_named()
-            || session.start_time.is_some()
-            || tables.len() != self.tables.len()
-            || !self.tables.iter().zip(&tables).all(is_alike)
-        {
-            return Ok(None);
-        }
-        state.execution_props_mut().query_execution_start_time = self.start_time;
-        state.execution_props().alias_generator.update_min_id(self.aliases_used);
-        self.optimised.reading(&tables).map(Some)
+        let are_alike =
+            tables.len() == self.tables.len() && self.tables.iter().zip(tables).all(is_alike);
+        are_alike.then(|| self.optimised.reading(tables)).transpose()
+    }
+}
+
+/// Says that the query's id has no job.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct AllowDecoding(pub(crate) Held<Early>);
+
+impl Call for AllowDecoding {
+    type Reply = ();
+
+    async fn run(self, _: Context) -> Result<()> {
+        self.0.get()?.hold.cancel();
+        Ok(())
     }
 }
 
@@ -81,11 +117,15 @@ pub(crate) struct OptimiseEarly {
 }
 
 impl Call for OptimiseEarly {
-    type Reply = Option<Held<Early>>;
+    type Reply = Option<Begun>;
 
     async fn run(self, cx: Context) -> Result<Self::Reply> {
         let (mut state, tables) = (self.session.open(&cx)?, self.session.tables.by_name()?);
         state.config_mut().options_mut().extensions.insert(cx.rewrites());
+        let (resources, is_distant) = (cx.resources(), !cx.resources().bucket.is_near());
+        // Planning runs the small parts of a query one after another, and only then comes to the large table.
+        let small = tables.values().filter(|it| is_distant && tables.len() > 1 && is_small(it));
+        small.flat_map(|it| it.files()).for_each(|file| resources.start_opening(file));
         let optimise = async move {
             let Some(first) = Optimised::of_sql(&state, &self.sql, &tables).await? else {
                 return Ok(None);
@@ -105,10 +145,28 @@ impl Call for OptimiseEarly {
             drop((first, schema, state));
             // A table that had stayed in some corner of the plan would be read at an old version.
             let are_all_replaced = originals.iter().all(|it| it.strong_count() == 0);
-            Ok(are_all_replaced
-                .then(|| Held::new(Early { optimised, tables, start_time, aliases_used })))
+            let wants_the_past_of = match is_distant {
+                true => wants_the_past_of(&optimised)?,
+                false => BTreeSet::new(),
+            };
+            let (hold, recent) = Default::default();
+            let early = Early { optimised, tables, start_time, aliases_used, hold, recent };
+            Ok(are_all_replaced.then(|| Begun { early: Held::new(early), wants_the_past_of }))
         };
         let optimise = cx.run(optimise);
         cx.account().time(|profile| &mut profile.plan, optimise).await
     }
+}
+
+/// Whether the table is fetched whole in the time of one request, and has too few files for a pack.
+pub(crate) fn is_small(table: &Snapshot) -> bool {
+    table.files().len() < Pace::default().fan_in && table.size_bytes() <= SMALL_TABLE_BYTES
+}
+
+fn wants_the_past_of(query: &Optimised) -> Result<BTreeSet<TableName>> {
+    let (past, others): (Vec<_>, Vec<_>) =
+        Newest::in_plan(&query.logical)?.into_iter().partition(Newest::is_of_the_past);
+    let names = |scans: Vec<Newest>| scans.iter().map(|it| it.snapshot.name().clone()).collect();
+    let [past, others]: [BTreeSet<_>; 2] = [past, others].map(names);
+    Ok(&past - &others)
 }

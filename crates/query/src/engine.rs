@@ -20,7 +20,7 @@ use apiary_planner::summary;
 use apiary_planner::summary::restorer::Restorer;
 use apiary_swarm::Member;
 use apiary_swarm::jobs::{Handle, Jobs, Runner as JobRunner};
-use apiary_table::{Memory, Prefetcher, Tables};
+use apiary_table::{Memory, Tables};
 use apiary_upkeep::partials::{Limits, Partials};
 use datafusion::execution::SessionState;
 use futures::channel::oneshot;
@@ -30,11 +30,10 @@ use futures::{FutureExt, StreamExt};
 use crate::distributed::swarm::{
     LongQuery, Quarantine, ShortAnswer, Spreading, Swarm, outlasted_if_gone,
 };
-use crate::early::Early;
 use crate::packer::{self, Packer};
-use crate::plan::{Anticipate, DiscardSummary, Planned};
+use crate::plan::{DiscardSummary, Planned};
 use crate::planning::Plan;
-use crate::read_ahead::{is_worth_planning_early, read_ahead};
+use crate::read_ahead::Meanwhile;
 use crate::request::{Answer, Request};
 use crate::retry::{Attempt, Preparation};
 use crate::worker::{Client, Launcher, Permit, Session, Worker};
@@ -55,7 +54,6 @@ pub struct Engine {
     local: Option<Resources>,
     buffers: Buffers,
     restorer: Arc<Restorer>,
-    _prefetcher: Arc<dyn Prefetcher>,
     keeping: Keeping,
     search_above: SearchAbove,
     pub(crate) swarm: Option<Arc<Swarm>>,
@@ -87,11 +85,8 @@ impl Engine {
         tables.summarise_with(Arc::new(summary::Builder));
         let restorer = Arc::new(Restorer::start(tables.clone(), bucket.env()));
         worker.restore_with(&restorer);
-        let prefetcher: Arc<dyn Prefetcher> = Arc::new(worker.clone());
-        tables.prefetch_with(Arc::clone(&prefetcher));
         Engine {
             restorer,
-            _prefetcher: prefetcher,
             buffers: Buffers::new(bucket.env().clone(), memory),
             tables,
             bucket,
@@ -426,7 +421,7 @@ impl Engine {
         }
     }
 
-    /// A query, unlike the source of a write, gives `no_job`, and opens no file until that says that its id has no job.
+    /// A query, unlike the source of a write, gives `no_job`, and looks into no file until that says that its id has no job.
     /// If the file kills whoever reads it, only the job's tasks may, since their deaths are counted.
     pub(crate) async fn plan(
         &self,
@@ -486,33 +481,31 @@ impl Engine {
             let behind_views = likely_behind_views(&self.tables, &source.needs);
             let likely =
                 BTreeSet::from_iter(source.needs.tables.keys().cloned().chain(behind_views));
-            let anticipate = permit.call(Anticipate(likely.iter().cloned().collect())).shared();
+            let meanwhile = Meanwhile::new(&self.tables, request, permit, likely).await;
+            let packs = meanwhile.refresh_packs().shared();
             let is_ordinary = doubts.is_some() && source.needs.is_of_the_present();
-            let early = (is_ordinary && is_worth_planning_early(request, &likely))
-                .then(|| Early::of(request, &likely, permit));
-            let early =
-                Box::pin(OptionFuture::from(early)).map(|it| it.unwrap_or(Ok(None))).shared();
+            let begun = OptionFuture::from(is_ordinary.then(|| Box::pin(meanwhile.optimise())));
+            let begun = begun.map(|it| it.unwrap_or(Ok(None))).shared();
             let read_ahead = async {
                 let is_a_job =
                     self.swarm.as_ref().is_some_and(|it| it.spreading == Spreading::Always);
                 if doubts.is_some()
                     && !is_a_job
-                    && !has_job().await
-                    && anticipate.clone().await.is_ok()
-                    && let Ok(early) = early.clone().await
+                    && let Ok(begun) = begun.clone().await
                 {
-                    Box::pin(read_ahead(&self.worker, &self.tables, request, &likely, early))
-                        .await
-                        .ok();
+                    let (packs, no_job) =
+                        (packs.clone().map(|it| it.is_ok()), has_job().map(|it| !it));
+                    Box::pin(meanwhile.read_ahead(begun, packs, no_job, rewrites)).await;
                 }
                 std::future::pending().await
             };
-            let pinned = try_join3(Box::pin(pin_tables), anticipate.clone(), early.clone());
-            let ((catalog, start_time), (), early) = tokio::select! {
+            let pinned = try_join3(Box::pin(pin_tables), packs.clone(), begun.clone());
+            let ((catalog, start_time), (), begun) = tokio::select! {
                 biased;
                 pinned = pinned => pinned?,
                 never = read_ahead => never,
             };
+            let early = begun.map(|it| it.early);
             permit.write_out_views(&request.sql, &source, &catalog).await?;
             let session =
                 Session::with(&catalog, request.time_zone.clone(), permit.client()).await?;

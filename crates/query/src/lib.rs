@@ -15,6 +15,7 @@ mod calls;
 pub mod distributed;
 mod early;
 mod engine;
+mod new_files;
 mod optimised;
 mod packer;
 mod pg_catalog;

@@ -3,16 +3,16 @@
 use std::sync::Arc;
 
 use apiary_exec::error::Result;
-use apiary_exec::runtime::{Account, Rows};
+use apiary_exec::runtime::Rows;
 use apiary_exec::wire::{Columns, Held};
-use apiary_table::{Prefetcher, TableName};
+use apiary_table::TableName;
 use apiary_upkeep::partials::is_partial_key;
 use arrow::datatypes::SchemaRef;
 use chrono::{DateTime, Utc};
 use serde::{Deserialize, Serialize};
 
 use crate::query::Query;
-use crate::worker::{Call, Client, Context, Permit, Piece, Worker};
+use crate::worker::{Call, Context, Permit, Piece};
 
 /// A query that the worker has planned.
 #[derive(Serialize, Deserialize)]
@@ -37,7 +37,7 @@ impl Planned {
     }
 }
 
-/// Reads what has changed in the packs and partial results of some tables, while the node reads their ledgers.
+/// Reads what has changed in the packs of some tables, while the node reads their ledgers.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Anticipate(pub(crate) Vec<TableName>);
 
@@ -45,29 +45,8 @@ impl Call for Anticipate {
     type Reply = ();
 
     async fn run(self, cx: Context) -> Result<()> {
-        self.0.iter().for_each(|table| cx.resources().partials.anticipate(table));
         cx.resources().packs.refresh(self.0.iter()).await;
         Ok(())
-    }
-}
-
-/// Starts to fetch the small data files that have these keys.
-#[derive(Serialize, Deserialize)]
-pub(crate) struct Prefetch(Vec<String>);
-
-impl Call for Prefetch {
-    type Reply = ();
-
-    async fn run(self, cx: Context) -> Result<()> {
-        cx.resources().bucket.prefetch(self.0);
-        Ok(())
-    }
-}
-
-impl Prefetcher for Worker {
-    fn prefetch(&self, keys: Vec<String>) {
-        let client = Client::new(self.clone(), Account::default());
-        tokio::spawn(async move { client.call(Prefetch(keys)).await.ok() });
     }
 }
 

@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::distributed::{LOCAL_ROWS_PER_THREAD, by_shares};
 use crate::early::Early;
+use crate::new_files::fetch_newly_merged;
 use crate::optimised::Optimised;
 use crate::plan::Planned;
 use crate::query::Query;
@@ -46,8 +47,11 @@ impl Call for Plan {
         let mut state = self.session.open(&cx)?;
         state.config_mut().options_mut().extensions.insert(cx.rewrites());
         state.config_mut().set_extension(Arc::new(self.search_above));
-        let early = self.early.map(|it| it.get()?.within(&self.session, &mut state));
-        let early = early.transpose()?.flatten();
+        let mut early = None;
+        if let Some(held) = self.early.map(|it| it.get()).transpose()? {
+            early = held.within(&self.session, &mut state)?;
+            early.iter().try_for_each(|query| fetch_newly_merged(resources, &held, query))?;
+        }
         let start_time = state.execution_props().query_execution_start_time;
         let partials = Arc::clone(&resources.partials);
         let Plan { keeping, build, nodes, .. } = self;

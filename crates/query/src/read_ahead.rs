@@ -1,100 +1,214 @@
 //! Fetching what a query will need while the head of the ledger is being found.
 //!
-//! One round trip before a node finds the head, it already has a state of each table that is a few
-//! versions old, with nearly the same files. So on a distant store the query is first planned
-//! against those states, and the files and the first pages of that plan are fetched. The plan is thrown away: this only
-//! warms the cache, and any of it may fail. It shares its [first half](crate::early) with the real one.
-//!
-//! Planning runs the small parts of a query one after another, and only then comes to the large table. So the files
-//! that [nearly any plan has](surely_read) are opened without waiting for it.
+//! Before a node finds the head, it already has a state of each table with nearly the same files for the query. For a
+//! question about the past that is the state which it last read, and for any other the one from which it sets out for the
+//! head. So on a distant store the query is first planned against those states, and the files and the first pages of that
+//! plan are fetched. The plan is thrown away: this only warms the cache, and any of it may fail. It shares its
+//! [first half](crate::early) with the real one.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use apiary_exec::error::Result;
-use apiary_exec::runtime::rewrites::Rewrites;
+use apiary_exec::runtime::rewrites::{Rewrite, Rewrites};
 use apiary_exec::runtime::{Account, Traffic};
-use apiary_exec::scan::ScanFile;
 use apiary_exec::wire::Held;
-use apiary_planner::optimizer::Planning;
+use apiary_planner::optimizer::{Keeper, Keeping, Planning};
 use apiary_planner::summary::packs::latest_rows_of;
-use apiary_table::{Checksums, Snapshot, TableName, Tables};
-use futures::future::{join_all, try_join_all};
+use apiary_swarm::Build;
+use apiary_table::{Snapshot, TableName, Tables};
+use futures::FutureExt;
+use futures::future::{OptionFuture, try_join_all};
 use serde::{Deserialize, Serialize};
 
-use crate::early::Early;
+use crate::early::{AllowDecoding, Begun, Early, is_small};
+use crate::new_files::{FetchNewFiles, may_plan_ahead};
 use crate::optimised::Optimised;
+use crate::plan::Anticipate;
 use crate::query::Query;
 use crate::request::Request;
-use crate::worker::{Call, Client, Context, Session, Worker};
+use crate::worker::{Call, Client, Context, Permit, Session};
 
 /// A longer statement may take more than a round trip to plan.
 const LONGEST_SQL_BYTES: usize = 4 << 10;
-/// A worker with more statements than this has no processor to spare. A dashboard's panels count twice each.
-const MOST_RUNNING_PER_THREAD: usize = 4;
-/// A table within both of these is fetched whole in the time of one request.
-const SMALL_TABLE_FILES: usize = 8;
-const SMALL_TABLE_BYTES: u64 = 256 << 10;
-/// Compaction leaves fewer new files than this without summaries, unless it is behind.
-const MOST_NEW_FOOTERS: usize = 8;
 
-/// Whether `request`, which reads the tables with these `names`, is to be planned before its versions are known.
-pub(crate) fn is_worth_planning_early(request: &Request, names: &BTreeSet<TableName>) -> bool {
-    request.sql.len() <= LONGEST_SQL_BYTES && !request.without_summaries && !names.is_empty()
+/// What can be done for a statement while the ledgers of the tables that it is likely to read are being read.
+pub(crate) struct Meanwhile<'a> {
+    tables: &'a Tables,
+    request: &'a Request,
+    permit: &'a Permit,
+    names: BTreeSet<TableName>,
+    /// Those of the tables that the node has read before.
+    last_seen: BTreeMap<TableName, LastSeen>,
 }
 
-/// Reads ahead for `request`, while somebody else reads the ledgers of the tables with these `names`. Dropping
-/// this stops the planning, and leaves the reads that are under way for the query to take over.
-pub(crate) async fn read_ahead(
-    worker: &Worker,
-    tables: &Tables,
-    request: &Request,
-    names: &BTreeSet<TableName>,
-    early: Option<Held<Early>>,
-) -> Result<()> {
-    if tables.member().bucket().is_near() || !is_worth_planning_early(request, names) {
-        return Ok(());
+struct LastSeen {
+    snapshot: Snapshot,
+    /// Whether its files are all there, and the worker has had its packs.
+    is_ready: bool,
+}
+
+impl<'a> Meanwhile<'a> {
+    pub(crate) async fn new(
+        tables: &'a Tables,
+        request: &'a Request,
+        permit: &'a Permit,
+        names: BTreeSet<TableName>,
+    ) -> Meanwhile<'a> {
+        let mut last_seen = BTreeMap::new();
+        for name in &names {
+            let Some((snapshot, is_whole)) = tables.last_snapshot(name) else { continue };
+            let is_ready = is_small(&snapshot) || is_whole && permit.client().has_seen(name).await;
+            last_seen.insert(name.clone(), LastSeen { snapshot, is_ready });
+        }
+        Meanwhile { tables, request, permit, names, last_seen }
     }
-    let recent = names.iter().map(|name| tables.until_recent_snapshot(name));
-    plan_against(worker, request, &try_join_all(Vec::from_iter(recent)).await?, early).await
+
+    /// Has the worker read what has changed in the tables' packs.
+    pub(crate) async fn refresh_packs(&self) -> Result<()> {
+        let may_have_packs =
+            |name: &&TableName| self.last_seen.get(*name).is_none_or(|it| !is_small(&it.snapshot));
+        let names = self.names.iter().filter(may_have_packs).cloned().collect();
+        self.permit.call(Anticipate(names)).await
+    }
+
+    /// Whether the statement is to be planned before its versions are known.
+    fn is_worth_planning(&self) -> bool {
+        let Request { sql, without_summaries, .. } = self.request;
+        sql.len() <= LONGEST_SQL_BYTES && !without_summaries && !self.names.is_empty()
+    }
+
+    /// The first half of its plan, if the node has seen all the tables.
+    pub(crate) async fn optimise(&self) -> Result<Option<Begun>> {
+        if !self.is_worth_planning() || self.last_seen.len() < self.names.len() {
+            return Ok(None);
+        }
+        let snapshots = Vec::from_iter(self.last_seen.values().map(|it| it.snapshot.clone()));
+        Early::of(self.request, &snapshots, self.permit).await
+    }
+
+    /// Reads ahead. No file is looked into until `has_no_job` says so. Dropping this stops the planning, and leaves
+    /// the reads that are under way for the query to take over.
+    pub(crate) async fn read_ahead(
+        &self,
+        begun: Option<Begun>,
+        packs_are_fresh: impl Future<Output = bool>,
+        has_no_job: impl Future<Output = bool>,
+        rewrites: &Rewrites,
+    ) {
+        let account = Account::of(self.request.account.user().clone());
+        let (client, has_no_job) =
+            (&self.permit.client().for_another(account), has_no_job.shared());
+        let early = begun.as_ref().map(|it| it.early.clone());
+        let new_files =
+            OptionFuture::from(begun.as_ref().map(|it| self.fetch_new_files(it, client)));
+        let plan = async {
+            if self.tables.member().bucket().is_near() || !self.is_worth_planning() {
+                return None;
+            }
+            let snapshots = match begun.as_ref().and_then(|it| self.good_enough_for(it)) {
+                Some(snapshots) => snapshots,
+                None => {
+                    packs_are_fresh.await.then_some(())?;
+                    self.until_recent().await.ok()?.into_iter().map(|it| it.0).collect()
+                }
+            };
+            (early.is_some() || has_no_job.clone().await).then_some(())?;
+            let build =
+                rewrites.allows(Rewrite::KeptPartials).then(|| self.tables.member().build());
+            let plan = plan_against(client, self.request, &snapshots, early.clone(), build);
+            let allow = async {
+                let early = early.clone()?;
+                has_no_job.await.then_some(())?;
+                client.call(AllowDecoding(early)).await.ok()
+            };
+            tokio::join!(biased; allow, plan).1.ok()
+        };
+        drop(tokio::join!(biased; new_files, plan));
+    }
+
+    /// The states that the node last saw, if later ones are likely to have the same files and packs for the query.
+    fn good_enough_for(&self, query: &Begun) -> Option<Vec<Snapshot>> {
+        let is_quiet = |name| {
+            let recent = self.tables.until_recent_snapshot(name).now_or_never();
+            matches!(recent, Some(Ok((snapshot, behind))) if behind == 0 || is_small(&snapshot))
+        };
+        let each = self.last_seen.iter().map(|(name, LastSeen { snapshot, is_ready })| {
+            let will_do = query.wants_the_past_of.contains(name) || is_quiet(name);
+            (*is_ready && will_do).then(|| snapshot.clone())
+        });
+        each.collect()
+    }
+
+    async fn until_recent(&self) -> Result<Vec<(Snapshot, u64)>> {
+        let recent = self.names.iter().map(|name| self.tables.until_recent_snapshot(name));
+        Ok(try_join_all(Vec::from_iter(recent)).await?)
+    }
+
+    async fn fetch_new_files(&self, query: &Begun, client: &Client) -> Result<()> {
+        let recent = self.until_recent().await?;
+        let busy = recent.iter().filter(|(it, behind)| *behind > 0 && it.is_steadily_written());
+        let busy = busy.filter(|(it, _)| !query.wants_the_past_of.contains(it.name()));
+        let behind = BTreeMap::from_iter(busy.map(|(it, behind)| (it.name().clone(), *behind)));
+        if behind.is_empty() {
+            return Ok(());
+        }
+        let snapshots = Vec::from_iter(recent.into_iter().map(|it| it.0));
+        let session = Session::of_snapshots(&snapshots, self.request.time_zone.clone(), client);
+        client
+            .call(FetchNewFiles { early: query.early.clone(), session: session.await?, behind })
+            .await
+    }
 }
 
 async fn plan_against(
-    worker: &Worker,
+    client: &Client,
     request: &Request,
     snapshots: &[Snapshot],
     early: Option<Held<Early>>,
+    keeps_partials: Option<Build>,
 ) -> Result<()> {
-    let client = Client::new(worker.clone(), Account::of(request.account.user().clone()));
-    let session = Session::of_snapshots(snapshots, request.time_zone.clone(), &client).await?;
-    client.call(ReadAhead { session, sql: request.sql.clone(), early }).await
+    let session = Session::of_snapshots(snapshots, request.time_zone.clone(), client).await?;
+    client.call(ReadAhead { session, sql: request.sql.clone(), early, keeps_partials }).await
 }
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct ReadAhead {
     session: Session,
     sql: String,
+    /// Without it, the query's id is already known to have no job.
     early: Option<Held<Early>>,
+    /// The build whose kept partial results the query may read, if any.
+    keeps_partials: Option<Build>,
 }
 
 impl Call for ReadAhead {
     type Reply = ();
 
     async fn run(self, cx: Context) -> Result<()> {
-        let (ReadAhead { session, sql, early }, resources) = (self, cx.resources());
-        let (load, threads) = (resources.load(), resources.runner.compute.threads());
-        if load.queued > 0 || load.running > MOST_RUNNING_PER_THREAD * threads {
+        let (ReadAhead { session, sql, early, keeps_partials }, resources) = (self, cx.resources());
+        if !may_plan_ahead(resources) {
             return Ok(());
         }
-        let snapshots = session.tables.snapshots()?;
+        let (snapshots, early) =
+            (session.tables.snapshots()?, early.map(|it| it.get()).transpose()?);
         let packs = Some(resources.packs.of(snapshots.iter().map(|it| &**it).collect()).await);
-        cx.account().traffic().read_ahead(&resources.bucket);
+        cx.account()
+            .traffic()
+            .read_ahead(&resources.bucket, early.as_ref().map(|it| it.hold.clone()));
         let permit = resources.runner.admit_at_once(cx.account());
         let mut state = session.open_within(&cx, &permit)?;
         state.config_mut().options_mut().extensions.insert(Rewrites::default());
-        let early = early.map(|it| it.get()?.within(&session, &mut state)).transpose()?.flatten();
+        let early = early.map(|it| it.within(&session, &mut state)).transpose()?.flatten();
+        let keeper = keeps_partials.map(|build| Keeper {
+            partials: Arc::clone(&resources.partials),
+            keeping: Keeping::Ahead,
+            build,
+            nodes: 1,
+            most_local_rows: 0,
+        });
         let env = resources.bucket.env().clone();
-        let planning = Planning { state, env, packs, facts: Arc::default(), keeper: None };
+        let planning = Planning { state, env, packs, facts: Arc::default(), keeper };
         let (packs, tables) = (Arc::clone(&resources.packs), session.tables.by_name()?);
         let open_files = async move {
             let optimised = match early {
@@ -104,25 +218,8 @@ impl Call for ReadAhead {
             let Some(optimised) = optimised else { return Ok(()) };
             Query::plan(planning, optimised, packs).await?.fetch_ahead().await
         };
-        let reader = Arc::clone(&resources.reader);
-        // The plan of one table comes to its files at once, and knows better which they are.
-        let joined = snapshots.iter().filter(|_| snapshots.len() > 1);
-        let files = Vec::from_iter(joined.flat_map(|it| surely_read(it)));
-        let footers = async move { join_all(files.iter().map(|file| reader.footer(file))).await };
-        permit.run(async move { tokio::join!(biased; footers, open_files).1 }).await
+        permit.run(open_files).await
     }
-}
-
-/// The files of a small table. Of another, the newest that have no summaries and
-/// whose pages can be asked for only once their footers have come.
-fn surely_read(snapshot: &Snapshot) -> Vec<ScanFile> {
-    if snapshot.files().len() <= SMALL_TABLE_FILES && snapshot.size_bytes() <= SMALL_TABLE_BYTES {
-        return snapshot.files().map(|file| ScanFile::from(&**file)).collect();
-    }
-    let paged = snapshot
-        .newest_files()
-        .filter(|file| file.size_bytes > Checksums::READ_WHOLE_BYTES && file.summaries().is_none());
-    paged.take(MOST_NEW_FOOTERS).map(|file| ScanFile::from(&**file)).collect()
 }
 
 /// Has the worker read the index of each table's packs, and puts the packs' latest rows on the card. Nearly every
@@ -221,7 +318,8 @@ mod tests {
         assert!(count == 200_001 && misses > 2, "{count} rows, {misses} misses");
 
         let engine = start(&store);
-        plan_against(&engine.worker, &request(sql), &[snapshot], None).await.unwrap();
+        let client = Client::new(engine.worker.clone(), Account::default());
+        plan_against(&client, &request(sql), &[snapshot], None, None).await.unwrap();
         assert_eq!(count_and_misses(&engine, sql).await, (200_001, 0));
     }
 

@@ -46,8 +46,8 @@ pub use column_names::{BoundColumn, ColumnNames};
 pub use commit::withheld::withholding;
 pub use data_file::{
     Checksums, Contents, DataFile, FileChecksum, FileTags, Incompressible, PageFilters,
-    ParquetWriter, ParsedTags, SortedLayout, Summaries, Summariser, ValueFilter, ValueSizes,
-    WholeChecksum, encodings, row_bytes,
+    ParquetWriter, ParsedTags, Presence, SortedLayout, Summaries, Summariser, ValueFilter,
+    ValueSizes, WholeChecksum, encodings, row_bytes,
 };
 pub use definition::{
     Alteration, ColumnChange, Definition, KEY_NAME, MOST_COLUMN_NAME_BYTES, MOST_COLUMNS,
@@ -63,7 +63,7 @@ pub use error::{Error, ErrorKind, Result};
 pub use idempotency::statement::{AttemptError, IfAbsent, Standing, Statement};
 pub use idempotency::{IdempotencyKey, KeySizes, Loads, LostRows};
 pub use ledger::acknowledged::Acknowledged;
-pub use ledger::{AsOf, Commit, Manifest, Prefetcher, SnapshotCheck, Version, history};
+pub use ledger::{AsOf, Commit, Manifest, SnapshotCheck, Version, history};
 pub use length_of_time::{check_length_of_time, format_length_of_time, length_of_time};
 pub use line_names::{LineKey, LineNames, OlderTable};
 pub use materialized::expired_keys::Novelty;

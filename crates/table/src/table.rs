@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, AtomicU64};
-use std::sync::{Arc, OnceLock, Weak};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use apiary_bucket::{Moment, Watched};
@@ -16,7 +16,7 @@ use crate::data_file;
 use crate::delta::actions::Add;
 use crate::ledger::acknowledged::Acknowledgements;
 use crate::ledger::manifest_list::MOST_LISTED_FILES;
-use crate::ledger::{Care, Ledger, Outcome, Prefetcher};
+use crate::ledger::{Care, Ledger, Outcome};
 use crate::memory::RESIDENT_PER_OPEN_BYTE;
 use crate::name::Origin;
 use crate::rewrite::Priority;
@@ -39,7 +39,6 @@ pub(crate) struct Common {
     pub(crate) key_sizes: OnceLock<KeySizes>,
     pub(crate) most_listed_files: OnceLock<usize>,
     pub(crate) recent_files: OnceLock<usize>,
-    pub(crate) prefetcher: OnceLock<Weak<dyn Prefetcher>>,
     pub(crate) memory: OnceLock<Arc<Memory>>,
     pub(crate) abandoned: Abandoned,
     pub(crate) acknowledgements: Acknowledgements,

@@ -16,7 +16,7 @@ use crate::Summariser;
 use crate::catalog::Catalog;
 use crate::commit::commit_request::{Operation, Request};
 use crate::commit::{self, HOLDING_KIND};
-use crate::ledger::{Care, Ledger, Outcome, Prefetcher};
+use crate::ledger::{Care, Ledger, Outcome};
 use crate::memory::COLUMNS_PART;
 use crate::table::{Closed, Common, Table};
 use crate::{
@@ -161,11 +161,6 @@ impl Tables {
             .unwrap_or(crate::ledger::old_manifests::RECENT_FILES)
     }
 
-    /// Has [`Tables::likely_snapshot`] tell `prefetcher` of new files, while that exists. Only the first call counts.
-    pub fn prefetch_with(&self, prefetcher: Arc<dyn Prefetcher>) {
-        self.0.common.prefetcher.get_or_init(|| Arc::downgrade(&prefetcher));
-    }
-
     pub(crate) fn common(&self) -> &Common {
         &self.0.common
     }
@@ -289,17 +284,27 @@ impl Tables {
     /// [`Tables::snapshot`] a round trip sooner, for a reader that can start work while its [`SnapshotCheck`] is settled.
     /// It is [partial](Tables::partial_snapshot).
     pub async fn likely_snapshot(&self, name: &TableName) -> Result<(Snapshot, SnapshotCheck)> {
-        let prefetcher = self.0.common.prefetcher.get().and_then(Weak::upgrade);
         let ledger = &self.table(name).ledger;
-        let read = || ledger.latest_with_pending_check(prefetcher.clone());
+        let read = || ledger.latest_with_pending_check();
         let (state, doubt) = self.read_finished(read, |it| &it.0).await?;
         Ok((Snapshot::new(state)?, doubt))
     }
 
     /// Waits until this node knows the table as it was a few versions ago, which is a round trip before
-    /// [`Tables::likely_snapshot`] returns. It makes no request, and no answer may rest on it.
-    pub async fn until_recent_snapshot(&self, name: &TableName) -> Result<Snapshot> {
-        Snapshot::new(self.table(name).ledger.until_recent().await)
+    /// [`Tables::likely_snapshot`] returns, and guesses how many. It makes no request, and no answer may rest on it.
+    pub async fn until_recent_snapshot(&self, name: &TableName) -> Result<(Snapshot, u64)> {
+        let (state, versions_behind) = self.table(name).ledger.until_recent().await;
+        Ok((Snapshot::new(state)?, versions_behind))
+    }
+
+    /// The table as it was last read, if it is in memory, and whether that was so lately that all its files are still there.
+    /// That costs no request, and no answer may rest on it.
+    pub fn last_snapshot(&self, name: &TableName) -> Option<(Snapshot, bool)> {
+        let table = self.0.known.lock().open.get(name).cloned()?;
+        Some((
+            Snapshot::new(table.ledger.last_state()?).ok()?,
+            table.ledger.known_state().is_some(),
+        ))
     }
 
     /// The table at an earlier version, which is pinned at once: it may be about to leave the history.

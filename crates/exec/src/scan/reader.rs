@@ -292,6 +292,12 @@ impl Reader {
         }
     }
 
+    /// What must first be fetched to open `file`, unless it is open or that is on the disk.
+    pub fn lacks_to_open(&self, file: &ScanFile) -> Option<Range<u64>> {
+        let end = file.size_bytes - Self::opening_bytes(file)..file.size_bytes;
+        (!self.files.contains_key(&file.key) && !self.has_cached(file, &end)).then_some(end)
+    }
+
     pub(super) fn open_files_capacity_bytes(&self) -> u64 {
         self.files.capacity()
     }
@@ -401,6 +407,7 @@ impl Reader {
             Some(bytes) => bytes.clone(),
             None => self.fetch(file, range.clone()).await?,
         };
+        Traffic::until_it_may_decode().await;
         end.start = start;
         // A small file then shares one buffer with what waits to be written to the disk.
         end.bytes = match end.bytes.is_empty() {
@@ -466,6 +473,7 @@ impl Reader {
             self.chunks.insert(key(&range), chunk.clone());
             found.push((range, chunk));
         }
+        Traffic::until_it_may_decode().await;
         Ok(found)
     }
 

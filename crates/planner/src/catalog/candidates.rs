@@ -3,11 +3,14 @@
 //! The rewrites of one query ask about the same filter many times, and six months are some 20,000 files. So the verdicts
 //! are kept, as a bit for each file, and most questions about those files are answered from their [`Outline`]s.
 
+use std::cell::OnceCell;
 use std::sync::{Arc, OnceLock};
 
-use apiary_table::{ColumnStats, DataFile, Outline, Section};
+use apiary_exec::scan::{Portions, Stretches, WantedValues};
+use apiary_table::{Bound, ColumnStats, DataFile, Outline, Presence, Section};
 use arrow::buffer::BooleanBuffer;
 use datafusion::physical_expr::PhysicalExpr;
+use datafusion::physical_optimizer::pruning::PruningPredicate;
 use parking_lot::Mutex;
 
 use super::{PinnedTable, pruning};
@@ -31,6 +34,11 @@ impl Inventory {
     pub(super) fn of(section: Section) -> Inventory {
         Inventory { sections: vec![section].into(), ..Inventory::default() }
     }
+
+    /// Those of the files of such a table.
+    pub(super) fn outlines(&self) -> impl Iterator<Item = &Outline> {
+        self.sections.get().into_iter().flatten().flat_map(Section::outlines)
+    }
 }
 
 /// Some of the files of a table.
@@ -43,24 +51,29 @@ pub struct Candidates<'a> {
 impl PinnedTable {
     /// The files that may hold a row for which `filter` is true, by the ledger's statistics.
     pub fn files_for(&self, filter: Option<&Arc<dyn PhysicalExpr>>) -> Candidates<'_> {
-        self.files_among(self.subset.as_ref().unwrap_or(&self.inventory), filter)
+        match &self.subset {
+            Some(subset) => self.files_among(subset, filter, self.portions.as_deref()),
+            None => self.files_among(&self.inventory, filter, None),
+        }
     }
 
     /// Every file of the snapshot, even if this table reads only some.
     pub(crate) fn all_files(&self) -> Candidates<'_> {
-        self.files_among(&self.inventory, None)
+        self.files_among(&self.inventory, None, None)
     }
 
-    fn files_among<'a>(
+    /// An inventory must always be given the same `portions`.
+    pub(super) fn files_among<'a>(
         &self,
         Inventory { sections, verdicts }: &'a Inventory,
         filter: Option<&Arc<dyn PhysicalExpr>>,
+        portions: Option<&Portions>,
     ) -> Candidates<'a> {
         let sections = sections.get_or_init(|| self.snapshot.sections());
         if let Some((_, marks)) = verdicts.lock().iter().find(|it| it.0.as_ref() == filter) {
             return Candidates { sections, marks: Arc::clone(marks) };
         }
-        let files = self.judge(sections, filter);
+        let files = self.judge(sections, filter, portions);
         let mut verdicts = verdicts.lock();
         if verdicts.len() < MOST_FILTERS_KEPT {
             verdicts.push((filter.cloned(), Arc::clone(&files.marks)));
@@ -72,6 +85,7 @@ impl PinnedTable {
         &self,
         sections: &'a [Section],
         filter: Option<&Arc<dyn PhysicalExpr>>,
+        portions: Option<&Portions>,
     ) -> Candidates<'a> {
         let pruner = filter.and_then(|filter| self.pruner(filter));
         let manifests = sections.iter().filter_map(|it| Some(&**it.manifest()?));
@@ -85,14 +99,53 @@ impl PinnedTable {
         let kept = sections.iter().enumerate().filter(|(_, section)| is_kept(section));
         let marks = kept.map(|(number, section)| (number, section.live())).collect();
         let mut files = Candidates { sections, marks };
-        if let Some(verdicts) = pruner.and_then(|pruner| pruning::judge(self, &pruner, &files)) {
+        if let Some(verdicts) = pruner.as_ref().and_then(|it| pruning::judge(self, it, &files)) {
             let mut verdicts = verdicts.into_iter();
             files = files.keeping(|_| verdicts.next().expect("each has a verdict"));
         }
-        match self.times_allowed_by(filter) {
-            Some(times) => files.keeping(|it| it.span.as_ref().is_none_or(|it| times.touches(it))),
-            None => files,
+        let times = self.times_allowed_by(filter);
+        if let Some(times) = &times {
+            files = files.keeping(|it| it.span.as_ref().is_none_or(|it| times.touches(it)));
         }
+        if filter.is_none() && portions.is_none() {
+            return files;
+        }
+        self.by_presence(files, (filter, pruner.as_ref()), times, portions)
+    }
+
+    /// `files` without those whose [`Presence`] shows that no row is for the filter, at one of `times`, and in its portion.
+    fn by_presence<'a>(
+        &self,
+        files: Candidates<'a>,
+        (filter, pruner): (Option<&Arc<dyn PhysicalExpr>>, Option<&PruningPredicate>),
+        times: Option<Stretches>,
+        portions: Option<&Portions>,
+    ) -> Candidates<'a> {
+        let (wanted, mut stretches, mut owners) = (OnceCell::new(), Vec::new(), Vec::new());
+        let mut verdicts = vec![true; files.count()];
+        for (number, (file, outline)) in files.iter().enumerate() {
+            let span = outline.span.as_ref().filter(|_| outline.rows <= Presence::MOST_ROWS);
+            let Some(span) = span else { continue };
+            let Some(presence) = file.presence(self.snapshot.definition()) else { continue };
+            let wanted = wanted.get_or_init(|| WantedValues::of(filter));
+            let limits = [times.as_ref(), portions.and_then(|it| it.by_key.get(file.key.as_str()))];
+            let own = Stretches::from_iter(presence.times_of(wanted.iter())).within(span);
+            let own = limits.into_iter().flatten().fold(own, |own, it| it.shared_with(&own));
+            verdicts[number] = false;
+            for range in own.ranges() {
+                let (min, max) = (Some(Bound::Int(range.start)), Some(Bound::Int(range.end - 1)));
+                stretches.push(ColumnStats { min, max, null_count: Some(0) });
+                owners.push(number);
+            }
+        }
+        if wanted.get().is_none() {
+            return files;
+        }
+        let of_stretches = pruner.and_then(|it| pruning::judge_times(self, it, stretches));
+        let mut of_stretches = of_stretches.into_iter().flatten();
+        owners.into_iter().for_each(|it| verdicts[it] |= of_stretches.next().unwrap_or(true));
+        let mut verdicts = verdicts.into_iter();
+        files.keeping(|_| verdicts.next().expect("each has a verdict"))
     }
 }
 

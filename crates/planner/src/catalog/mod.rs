@@ -3,6 +3,7 @@
 mod candidates;
 pub mod history;
 mod listed;
+mod newest;
 mod old_files;
 mod pruning;
 mod stand_ins;
@@ -39,6 +40,7 @@ use parking_lot::Mutex;
 pub use self::candidates::Candidates;
 use self::candidates::Inventory;
 pub use self::listed::Listed;
+pub use self::newest::Newest;
 pub use self::old_files::fetch_manifests_for;
 pub(crate) use self::old_files::scans_of;
 pub(crate) use self::stand_ins::Missed;

@@ -66,6 +66,36 @@ impl Containers for Candidates<'_> {
     }
 }
 
+/// Some rows, of which only the times are known.
+struct Times {
+    column: usize,
+    each: Vec<ColumnStats>,
+}
+
+impl Containers for Times {
+    fn count(&self) -> usize {
+        self.each.len()
+    }
+
+    fn rows(&self) -> impl Iterator<Item = u64> {
+        self.each.iter().map(|_| 1)
+    }
+
+    fn column_stats(&self, _: &Schema, index: usize) -> impl Iterator<Item = &ColumnStats> {
+        self.each.iter().map(move |it| if index == self.column { it } else { ColumnStats::UNKNOWN })
+    }
+}
+
+/// Whether `pruner` may let a row through whose time is as `each` says, unless it may for all.
+pub(super) fn judge_times(
+    table: &PinnedTable,
+    pruner: &PruningPredicate,
+    each: Vec<ColumnStats>,
+) -> Option<Vec<bool>> {
+    let time = table.snapshot.definition().options.time_column.as_ref()?;
+    judge(table, pruner, &Times { column: table.schema.index_of(time).ok()?, each })
+}
+
 /// Those of `all` that may hold a row which `pruner` lets through.
 pub(super) fn keep<'a, T: Container>(
     table: &PinnedTable,

@@ -14,6 +14,8 @@ pub enum Keeping {
     Always,
     /// None, and it reads none either.
     Never,
+    /// None, for a plan that reads ahead. It starts the listing that the real plan will wait for, if that needs one.
+    Ahead,
 }
 
 /// What the node that takes a query needs in order to find partial results, and to plan new ones.

@@ -69,6 +69,11 @@ impl Client {
         Client(Arc::new(Shared { worker, account, rewrites, state: Mutex::default() }))
     }
 
+    /// A client of the same worker, for another statement.
+    pub(crate) fn for_another(&self, account: Account) -> Client {
+        Client::new(self.0.worker.clone(), account)
+    }
+
     pub(crate) fn account(&self) -> &Account {
         &self.0.account
     }

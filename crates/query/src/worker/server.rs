@@ -1,7 +1,7 @@
 //! The worker's end of the connection: running calls, and holding values for the node.
 
 use std::any::type_name;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::panic::AssertUnwindSafe;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -15,7 +15,7 @@ use apiary_exec::runtime::{Account, Footprint, Permit};
 use apiary_exec::wire::{Held, Message, Object};
 use apiary_planner::catalog::Catalog;
 use apiary_planner::resources::Resources;
-use apiary_table::{Snapshot, TableName};
+use apiary_table::Snapshot;
 use chrono::{DateTime, SubsecRound, Utc};
 use datafusion::execution::SessionState;
 use futures::FutureExt;
@@ -329,19 +329,6 @@ impl Session {
     ) -> Result<Session> {
         Ok(Session {
             tables: Pinned::send_only(snapshots, client).await?,
-            time_zone,
-            start_time: None,
-        })
-    }
-
-    /// The same with the tables that have these `names` as the worker last saw them, if it has seen them all.
-    pub(crate) async fn as_last_seen(
-        names: &BTreeSet<TableName>,
-        time_zone: TimeZone,
-        client: &Client,
-    ) -> Option<Session> {
-        Some(Session {
-            tables: Pinned::as_last_sent(names, client).await?,
             time_zone,
             start_time: None,
         })

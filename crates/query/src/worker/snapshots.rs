@@ -52,11 +52,10 @@ impl Copies {
 }
 
 impl Client {
-    /// The last copy that the worker was given of any version of `table`.
-    pub(super) async fn last_copy_of(&self, table: &TableName) -> Option<Held<Snapshot>> {
-        let link = self.worker().link().await.ok()?;
-        let last_sent = Arc::clone(&link.snapshots.0.lock().iter().find(|it| it.0 == *table)?.2);
-        last_sent.lock().await.as_ref().map(|(_, theirs)| theirs.clone())
+    /// Whether the worker has been given a copy of any version of `table`.
+    pub(crate) async fn has_seen(&self, table: &TableName) -> bool {
+        let link = self.worker().link().await;
+        link.is_ok_and(|link| link.snapshots.0.lock().iter().any(|it| it.0 == *table))
     }
 
     /// The worker's copy of `snapshot`.

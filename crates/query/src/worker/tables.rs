@@ -1,6 +1,6 @@
 //! The tables of a [`Catalog`] as the worker has them. The pins stay in the node.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use apiary_bucket::Bucket;
@@ -59,18 +59,6 @@ impl Pinned {
             pinned.named.insert(snapshot.name().to_string(), client.copy_of(snapshot).await?);
         }
         Ok(pinned)
-    }
-
-    /// Some versions that the worker already has of the tables with these `names`, if it has any of each.
-    pub(super) async fn as_last_sent(
-        names: &BTreeSet<TableName>,
-        client: &Client,
-    ) -> Option<Pinned> {
-        let mut pinned = Pinned::default();
-        for name in names {
-            pinned.named.insert(name.to_string(), client.last_copy_of(name).await?);
-        }
-        Some(pinned)
     }
 
     /// Whether there is nothing to them but those that [`Pinned::by_name`] gives.

@@ -15,6 +15,7 @@ use parquet::schema::types::ColumnPath;
 use super::contents::conform;
 use super::{
     Incompressible, ParquetWriter, Replacing, checksums, encodings, key_ranges, long_values,
+    presence,
 };
 use crate::delta::actions::Add;
 use crate::delta::stats::Collector;
@@ -45,6 +46,7 @@ pub(crate) struct FileBuilder {
     parquet: ParquetWriter,
     stats: Collector,
     long_values: long_values::Collector,
+    presence: Option<presence::Collector>,
     slices: Option<Slices>,
     /// If the table has a key.
     keys: Option<(RowKey, RangesBuilder)>,
@@ -160,6 +162,7 @@ impl FileBuilder {
             stats: Collector::new(table.schema.clone()),
             keys: table.row_key().map(|key| (key, RangesBuilder::default())),
             long_values: Default::default(),
+            presence: presence::Collector::new(table),
             schema,
             slices: None,
             row_group_bytes: ROW_GROUP_MEMORY_BYTES,
@@ -183,6 +186,7 @@ impl FileBuilder {
         let batch = conform(batch, &self.schema).map_err(Error::internal)?;
         self.stats.push(&batch);
         self.long_values.push(&batch);
+        self.presence = self.presence.take().and_then(|it| it.push(&batch));
         if let Some((key, ranges)) = &mut self.keys {
             ranges.push(&key.hashes(&batch));
         }
@@ -207,9 +211,10 @@ impl FileBuilder {
     }
 
     pub(crate) fn finish(self) -> Result<Encoded> {
-        let FileBuilder { mut parquet, stats, long_values, schema, keys, .. } = self;
+        let FileBuilder { mut parquet, stats, long_values, presence, schema, keys, .. } = self;
         let mut tags = BTreeMap::from_iter(long_values.tag(&schema));
         tags.extend(super::hidden_nan::tag(&stats));
+        tags.extend(presence.and_then(presence::Collector::tag));
         let keys = keys.map(|(key, ranges)| (key, ranges.finish()));
         if let Some((key, ranges)) = &keys {
             let encoded = key_ranges::encode(key, ranges);

@@ -24,26 +24,20 @@ pub struct ValueFilter {
 
 impl ValueFilter {
     /// The filter of `values`, without their NULLs. `None` unless they are texts or signed integers.
-    /// Files store these fingerprints, so they must never change.
     pub fn of(values: &ArrayRef) -> Option<ValueFilter> {
-        let is_text = values.data_type().is_string();
-        (is_text || values.data_type().is_signed_integer()).then_some(())?;
+        has_fingerprints(values).then_some(())?;
         let runs = partition(std::slice::from_ref(values)).ok()?.ranges();
         let starts = UInt32Array::from_iter_values(runs.iter().map(|run| run.start as u32));
-        let values = take(values, &starts, None).ok()?;
-        let fingerprint = |bytes: &[u8]| XxHash64::oneshot(0, bytes) as u16;
-        Some(if is_text {
-            let texts = cast(&values, &DataType::Utf8View).ok()?;
-            let texts = texts.as_string_view().iter().flatten();
-            ValueFilter::of_fingerprints(texts.map(|it| fingerprint(it.as_bytes())))
-        } else {
-            let numbers = cast(&values, &DataType::Int64).ok()?;
-            let numbers = numbers.as_primitive::<Int64Type>().iter().flatten();
-            ValueFilter::of_fingerprints(numbers.map(|it| fingerprint(&it.to_le_bytes())))
-        })
+        let fingerprints = fingerprints(&take(values, &starts, None).ok()?)?;
+        Some(ValueFilter::of_fingerprints(fingerprints.into_iter().flatten()))
     }
 
-    fn of_fingerprints(fingerprints: impl Iterator<Item = u16>) -> ValueFilter {
+    /// The same without the last `bits` of each fingerprint. It can be compared only with others that lack as many.
+    pub(super) fn shortened(&self, bits: u32) -> ValueFilter {
+        ValueFilter::of_fingerprints(self.fingerprints().map(|it| it >> bits))
+    }
+
+    pub(super) fn of_fingerprints(fingerprints: impl Iterator<Item = u16>) -> ValueFilter {
         let mut fingerprints = Vec::from_iter(fingerprints);
         fingerprints.sort_unstable();
         fingerprints.dedup();
@@ -76,6 +70,24 @@ impl ValueFilter {
             Some(*fingerprint)
         })
     }
+}
+
+fn has_fingerprints(values: &ArrayRef) -> bool {
+    values.data_type().is_string() || values.data_type().is_signed_integer()
+}
+
+/// The fingerprint of each of `values` that is not NULL. Files store these, so they must never change.
+pub(super) fn fingerprints(values: &ArrayRef) -> Option<Vec<Option<u16>>> {
+    has_fingerprints(values).then_some(())?;
+    let fingerprint = |bytes: &[u8]| XxHash64::oneshot(0, bytes) as u16;
+    Some(if values.data_type().is_string() {
+        let texts = cast(values, &DataType::Utf8View).ok()?;
+        texts.as_string_view().iter().map(|it| Some(fingerprint(it?.as_bytes()))).collect()
+    } else {
+        let numbers = cast(values, &DataType::Int64).ok()?;
+        let numbers = numbers.as_primitive::<Int64Type>().iter();
+        numbers.map(|it| Some(fingerprint(&it?.to_le_bytes()))).collect()
+    })
 }
 
 /// The filters of one file.

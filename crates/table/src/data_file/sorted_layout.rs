@@ -60,6 +60,11 @@ impl SortedLayout {
     }
 }
 
+/// The [level](SortedLayout::level) of a file that is being written.
+pub(super) fn level(tags: &Tags) -> Option<u8> {
+    tags.get(LEVEL)?.parse().ok()
+}
+
 /// Whether the tag is [`sorted_by`]. That is asked of every file of a scan, so no text is made.
 pub(super) fn is_sorted_as(tags: FileTags, definition: &Definition) -> bool {
     let options = &definition.options;

@@ -39,8 +39,8 @@ pub struct ColumnStats {
 }
 
 impl ColumnStats {
-    pub(crate) const UNKNOWN: &ColumnStats =
-        &ColumnStats { min: None, max: None, null_count: None };
+    /// Of a column of which nothing is known.
+    pub const UNKNOWN: &ColumnStats = &ColumnStats { min: None, max: None, null_count: None };
 
     /// All the values of a column of integers or times.
     pub fn span(&self) -> Option<Range<i64>> {

@@ -21,7 +21,7 @@ use futures::future::{BoxFuture, OptionFuture, Shared, WeakShared, try_join_all}
 use super::losses::{Care, End, LONGEST_PROBED_HOLE, Reading};
 use super::manifest_list::LISTED_EVERY_VERSIONS;
 use super::old_manifests::fetch_all;
-use super::{Files, Ledger, MOST_READ_AHEAD, Position, Prefetcher, State};
+use super::{Ledger, MOST_READ_AHEAD, Position, State};
 use crate::recovery::bulk::unless_damaged;
 use crate::{Result, Version};
 
@@ -152,17 +152,13 @@ impl Ledger {
         Ok(self.catch_up(self.start().await?, FloorCheck::Now, care).await?.0)
     }
 
-    /// [`Ledger::partial_latest`] one round trip sooner, with the floor's check under way. Before the versions
-    /// are asked for, `prefetcher` is told of the small files that the state is likely to have gained.
-    pub(crate) async fn latest_with_pending_check(
-        self: &Arc<Self>,
-        prefetcher: Option<Arc<dyn Prefetcher>>,
-    ) -> Result<Likely> {
+    /// [`Ledger::partial_latest`] one round trip sooner, with the floor's check under way.
+    pub(crate) async fn latest_with_pending_check(self: &Arc<Self>) -> Result<Likely> {
         let reading = {
             let mut shared = self.shared_readings.lock();
             let reading =
                 shared.upcoming.as_ref().and_then(WeakShared::upgrade).unwrap_or_else(|| {
-                    self.bucket.spawn(self.clone().read_for_queries(prefetcher)).boxed().shared()
+                    self.bucket.spawn(self.clone().read_for_queries()).boxed().shared()
                 });
             shared.upcoming = reading.downgrade();
             reading
@@ -170,21 +166,17 @@ impl Ledger {
         reading.await
     }
 
-    async fn read_for_queries(
-        self: Arc<Self>,
-        prefetcher: Option<Arc<dyn Prefetcher>>,
-    ) -> Result<Likely> {
+    async fn read_for_queries(self: Arc<Self>) -> Result<Likely> {
         let (env, last_began_at) = (self.bucket.env(), self.shared_readings.lock().began_at);
         if let Some(at) = last_began_at {
             env.sleep_until(at + self.bucket.round_trip() / READINGS_PER_ROUND_TRIP).await;
         }
-        let seen = self.known_files();
         let start = self.start().await;
         // No more queries may share this reading: one that arrives from now on may follow a write
         // that these GETs miss.
         *self.shared_readings.lock() = SharedReadings { upcoming: None, began_at: Some(env.now()) };
         let start = start?;
-        let read_from = |start| self.catch_up_for_queries(start, &seen, prefetcher.as_deref());
+        let read_from = |start| self.catch_up(start, FloorCheck::Later, Care::Thorough);
         // A table that was quiet may have become busy, which the first round would only reveal. So the list is
         // asked for beside that round, and the reading begins anew from there if that is beyond the round's versions.
         let doubted = start.is_old.then(|| start.state.clone()).filter(|it| it.is_worth_listing());
@@ -223,30 +215,11 @@ impl Ledger {
         Ok((state, SnapshotCheck(check)))
     }
 
-    /// Reads to the end from `start`, and tells `prefetcher` of the new files that are not among those `seen`.
-    async fn catch_up_for_queries(
-        &self,
-        start: Start,
-        seen: &Files,
-        prefetcher: Option<&dyn Prefetcher>,
-    ) -> Result<(Arc<State>, Option<Unchecked>)> {
-        let prefetch = |keys: Vec<String>| {
-            if let Some(prefetcher) = prefetcher.filter(|_| !keys.is_empty()) {
-                prefetcher.prefetch(keys);
-            }
-        };
-        prefetch(start.state.likely_new_files(seen, start.expected, self.bucket.is_near()));
-        let at_start = start.state.files.clone();
-        let (state, unchecked) = self.catch_up(start, FloorCheck::Later, Care::Thorough).await?;
-        if !self.bucket.is_near() {
-            prefetch(state.newly_merged_files(&at_start));
-        }
-        Ok((state, unchecked))
-    }
-
-    /// Waits until some reader has a state that is only a few versions behind the head. It makes no request.
-    pub(crate) async fn until_recent(&self) -> Arc<State> {
-        self.learnt.until(|()| self.nearby_start()).await.state
+    /// Waits until some reader has a state that is only a few versions behind the head, and guesses how many.
+    /// It makes no request.
+    pub(crate) async fn until_recent(&self) -> (Arc<State>, u64) {
+        let Start { state, expected, .. } = self.learnt.until(|()| self.nearby_start()).await;
+        (state, expected)
     }
 
     fn nearby_start(&self) -> Option<Start> {

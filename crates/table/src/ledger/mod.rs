@@ -48,7 +48,6 @@ use self::losses::Witnesses;
 pub(crate) use self::losses::{Care, Position};
 pub use self::manifest::Manifest;
 pub(crate) use self::manifest::ManifestId;
-pub use self::new_files::Prefetcher;
 pub(crate) use self::state::State;
 use crate::{Error, Result, TableName};
 
@@ -129,9 +128,14 @@ impl Ledger {
         }
     }
 
+    /// The state that was last read, if it is in memory, however long ago that was.
+    pub(crate) fn last_state(&self) -> Option<Arc<State>> {
+        Some(self.known.lock().as_ref()?.state.clone())
+    }
+
     /// The table as it was last read, if it is in memory.
     pub(crate) fn known_definition(&self) -> Option<Arc<crate::Definition>> {
-        self.known.lock().as_ref()?.state.definition.clone()
+        self.last_state()?.definition.clone()
     }
 
     /// The state that was last read, if that was so lately that its files cannot have been collected.

@@ -122,6 +122,7 @@ impl Swapper {
         let (bucket, env) = (&ledger.bucket, ledger.bucket.env());
         let mut encoded: Encoded = env.compute(|| file.finish()).await?;
         encoded.tags.extend(tags);
+        crate::data_file::presence::forget_unless_new(&mut encoded.tags);
         let (origin, pin) = self.table.begin_upload(&self.writer).await?;
         let mut add = encoded.name(bucket, origin);
 

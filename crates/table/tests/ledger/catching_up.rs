@@ -2,14 +2,12 @@
 
 use std::collections::BTreeSet;
 use std::ops::Range;
-use std::sync::Arc;
 use std::time::Duration;
 
 use apiary_bucket::sim::{Profile, SimStore};
 use apiary_bucket::{Task, Verb};
-use apiary_table::{AsOf, Prefetcher, Result, Snapshot, check};
+use apiary_table::{AsOf, Result, Snapshot, check};
 use futures::future::try_join_all;
-use parking_lot::Mutex;
 use tokio::time::sleep;
 
 use crate::farm::{Node, readings, seconds};
@@ -140,31 +138,23 @@ async fn queries_share_a_reading_only_if_it_has_yet_to_ask_for_versions() -> Res
     tokio::try_join!(reader.tables.likely_snapshot(&table), second).map(drop)
 }
 
-#[derive(Debug, Default)]
-struct Announced(Mutex<BTreeSet<String>>);
-
-impl Prefetcher for Announced {
-    fn prefetch(&self, keys: Vec<String>) {
-        self.0.lock().extend(keys);
-    }
-}
-
 #[tokio::test(start_paused = true)]
 async fn the_newest_files_are_named_before_their_versions_are_read() -> Result<()> {
     let (_store, writer, reader) = farm("1 day").await;
-    let (_writing, announced) = (keep_writing(&writer, 0), Arc::new(Announced::default()));
-    reader.tables.prefetch_with(announced.clone());
+    let (_writing, table) = (keep_writing(&writer, 0), readings());
     sleep(seconds(40)).await;
     let mut seen = ask(&reader).await?.0;
     for idle in [1, 2, 10, 1] {
         sleep(seconds(idle)).await;
-        announced.0.lock().clear();
-        let snapshot = ask(&reader).await?.0;
+        let ((recent, behind), (snapshot, ..)) =
+            tokio::try_join!(biased; reader.tables.until_recent_snapshot(&table), ask(&reader))?;
+        assert!(recent.version() < snapshot.version());
         let new =
             BTreeSet::from_iter(keys(&snapshot).into_iter().filter(|it| seen.file(it).is_none()));
-        let announced = announced.0.lock();
-        assert!(!new.is_empty() && new.is_subset(&announced), "{new:?} {announced:?}");
-        assert!(announced.len() <= new.len() + 6);
+        let listed = keys(&recent).into_iter().filter(|it| seen.file(it).is_none());
+        let named = BTreeSet::from_iter(listed.chain(recent.likely_next_files(behind, 64 << 10)));
+        assert!(!new.is_empty() && new.is_subset(&named), "{new:?} {named:?}");
+        assert!(named.len() <= new.len() + 6);
         seen = snapshot;
     }
     Ok(())

@@ -191,14 +191,10 @@ impl Partials {
         &self.limits
     }
 
-    /// Starts to list the partials of `table`, if this node has had use for them before. A query
-    /// does this while it waits for the ledger, and waits for the listing only if it needs it.
+    /// Starts to list the partials of `table`, for a query that is waiting for the ledger and will then look for some.
     pub fn anticipate(&self, table: &TableName) {
-        let known = self.listings.lock().get(table).cloned();
-        if known.is_some_and(|listing| listing.try_lock().is_ok_and(|it| self.is_stale(&it))) {
-            let (this, table) = (self.clone(), table.clone());
-            self.bucket.spawn(async move { this.listing(&table).await.map(drop) }).detach();
-        }
+        let (this, table) = (self.clone(), table.clone());
+        self.bucket.spawn(async move { this.listing(&table).await.map(drop) }).detach();
     }
 
     /// The partials of `shape` that have some of `periods`, the newest first.

@@ -32,7 +32,7 @@ use crate::optimizer::{Keeper, Keeping};
 use crate::summary::file_set::scan_of;
 use crate::summary::{Granularity, Summarised};
 
-/// Files of fewer rows than this are read sooner than a partial result is looked for, or written.
+/// Fewer rows than this, of the series that a query names, are read sooner than a partial result is looked for, or written.
 const LEAST_ROWS: u64 = 1_000_000;
 /// A file that spans more periods has a stray date in it.
 const MOST_PERIODS_OF_A_FILE: u64 = 2_048;
@@ -96,7 +96,12 @@ pub(super) async fn make(
     let cells_in = |rows: u64| rows as f64 * sizing.share / sizing.rows_per_cell;
     let cells_of = |extent: &Extent| cells_in(rows_of(extent));
     // Cells come over one node's link, while raw rows are read from the disks of all.
-    if whole_rows < least_rows || cells_in(whole_rows) > MOST_READ as f64 * most_cells {
+    let are_few = whole_rows as f64 * sizing.share < least_rows as f64;
+    if are_few || cells_in(whole_rows) > MOST_READ as f64 * most_cells {
+        return Ok(None);
+    }
+    if keeper.keeping == Keeping::Ahead {
+        keeper.partials.anticipate(subject.trace.name());
         return Ok(None);
     }
     let context = (granularity, keeper.build, &**session.config_options());

@@ -1,0 +1,96 @@
+//! Fetching the newest files of a busy table that a query's filters let through, without waiting for a plan.
+//!
+//! The plan that [reads ahead](crate::read_ahead) is of a version from a second or two ago, and so lacks the last few files.
+
+use std::collections::BTreeMap;
+
+use apiary_exec::error::Result;
+use apiary_exec::wire::Held;
+use apiary_planner::catalog::Newest;
+use apiary_planner::resources::Resources;
+use apiary_table::{Checksums, DataFile, TableName};
+use serde::{Deserialize, Serialize};
+
+use crate::early::Early;
+use crate::optimised::Optimised;
+use crate::worker::{Call, Context, Session};
+
+/// Behind a thin link, a larger file is fetched only if the plan of a query has it.
+const TINY_FILE_BYTES: u64 = 64 << 10;
+/// A sixth of a second of a shed's link.
+const MOST_BYTES: u64 = 2 << 20;
+/// So many bytes take less time on a thin link than a round trip for a file's footer.
+const MOST_MERGED_BYTES: u64 = 768 << 10;
+/// A worker with more statements than this has no processor to spare. A dashboard's panels count twice each.
+const MOST_RUNNING_PER_THREAD: usize = 4;
+
+/// Whether a round trip is worth a second plan just now.
+pub(crate) fn may_plan_ahead(resources: &Resources) -> bool {
+    let (load, threads) = (resources.load(), resources.runner.compute.threads());
+    !resources.bucket.is_near()
+        && load.queued == 0
+        && load.running <= MOST_RUNNING_PER_THREAD * threads
+}
+
+/// Asks for the small files of the versions that are being read, by their likely names. If no plan will read ahead, it also
+/// asks for those that the `session` has.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct FetchNewFiles {
+    pub(crate) early: Held<Early>,
+    pub(crate) session: Session,
+    /// About how many versions follow that of each table.
+    pub(crate) behind: BTreeMap<TableName, u64>,
+}
+
+impl Call for FetchNewFiles {
+    type Reply = ();
+
+    async fn run(self, cx: Context) -> Result<()> {
+        let (early, resources) = (self.early.get()?, cx.resources());
+        let tables = self.session.tables.by_name()?;
+        let Some(query) = early.over(early.recent.get_or_init(|| tables))? else { return Ok(()) };
+        let is_near = resources.bucket.is_near();
+        let most_bytes = if is_near { Checksums::READ_WHOLE_BYTES } else { TINY_FILE_BYTES };
+        let mut room_bytes = if may_plan_ahead(resources) { 0 } else { MOST_BYTES };
+        for Newest { snapshot, files, wants_the_next, .. } in Newest::in_plan(&query.logical)? {
+            let Some(&behind) = self.behind.get(snapshot.name()) else { continue };
+            if wants_the_next {
+                resources.bucket.prefetch(snapshot.likely_next_files(behind, most_bytes));
+            }
+            let small = files.iter().filter(|it| it.size_bytes <= most_bytes);
+            let small = small.filter(|it| is_to_fetch(resources, it, &mut room_bytes));
+            small.for_each(|file| resources.start_opening(file));
+        }
+        Ok(())
+    }
+}
+
+/// Fetches whole the files that have been merged while the head was found. The `query` at the head would otherwise
+/// read their footers first, and most of their pages a round trip later.
+pub(crate) fn fetch_newly_merged(
+    resources: &Resources,
+    early: &Early,
+    query: &Optimised,
+) -> Result<()> {
+    let Some(recent) = early.recent.get().filter(|_| !resources.bucket.is_near()) else {
+        return Ok(());
+    };
+    let mut room_bytes = MOST_MERGED_BYTES;
+    for scan in Newest::in_plan(&query.logical)?.iter().filter(|it| !it.excludes_the_present) {
+        let Some(recent) = recent.get(scan.snapshot.name().as_str()) else { continue };
+        let paged = scan.files.iter().filter(|it| it.size_bytes > Checksums::READ_WHOLE_BYTES);
+        let new = paged.filter(|file| recent.newest_files().all(|it| it.key != file.key));
+        let new = new.filter(|it| is_to_fetch(resources, it, &mut room_bytes));
+        resources.bucket.prefetch(new.map(|file| file.key.clone()).collect());
+    }
+    Ok(())
+}
+
+/// Whether `file` is read raw, is not at hand, and fits in `room_bytes`, of which it then takes its part.
+fn is_to_fetch(resources: &Resources, file: &DataFile, room_bytes: &mut u64) -> bool {
+    let is_to_fetch = file.size_bytes <= *room_bytes
+        && file.summaries().is_none()
+        && resources.reader.lacks_to_open(&file.into()).is_some();
+    *room_bytes -= if is_to_fetch { file.size_bytes } else { 0 };
+    is_to_fetch
+}
