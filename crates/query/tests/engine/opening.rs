@@ -1,18 +1,40 @@
 //! What a query fetches as it opens a table, and when.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use apiary_bucket::Verb;
 use apiary_bucket::sim::Profile;
+use apiary_query::Request;
 use apiary_table::{OnMatch, TableName};
 use arrow::array::{Int64Array, RecordBatch};
 use arrow::compute::cast;
 use futures::future::try_join_all;
 use tokio::sync::mpsc;
 
-use crate::{Node, store};
+use crate::{Node, cells, store};
 
 const MANIFESTS: &str = "manifests/t/";
+
+async fn make_distant(reader: &Node) {
+    let distant = Duration::from_millis(100);
+    reader.store.set_profile(Profile { median: distant, p99: distant, ..Profile::default() });
+    try_join_all((0..64).map(|_| reader.bucket.get("nothing"))).await.unwrap();
+}
+
+/// The keys that `node` reads from now on, of which some are held back until its link is healed.
+fn watch(node: &Node, is_held_back: fn(&str) -> bool) -> mpsc::UnboundedReceiver<String> {
+    let (read, reads) = mpsc::unbounded_channel();
+    node.link.hold_back(move |verb, key| {
+        verb == Verb::Get && read.send(key.to_owned()).is_ok() && is_held_back(key)
+    });
+    reads
+}
+
+async fn next(node: &Node, reads: &mut mpsc::UnboundedReceiver<String>) -> String {
+    let read = node.bucket.env().timeout(Duration::from_secs(8), reads.recv()).await;
+    read.flatten().expect("the query waits for a read that is held back")
+}
 
 async fn write_days(node: &Node, days: std::ops::Range<usize>) {
     for day in days {
@@ -29,9 +51,7 @@ async fn on_a_distant_store_the_files_of_a_query_are_opened_before_the_head_is_f
     write_days(&writer, 0..3).await;
     let known = reader.tables.snapshot(&TableName::parse("t").unwrap()).await.unwrap();
     write_days(&writer, 3..4).await;
-    let distant = Duration::from_millis(100);
-    store.set_profile(Profile { median: distant, p99: distant, ..Profile::default() });
-    try_join_all((0..64).map(|_| reader.bucket.get("nothing"))).await.unwrap();
+    make_distant(&reader).await;
 
     let (fetched, mut fetches) = mpsc::unbounded_channel();
     reader.link.hold_back(move |verb, key| {
@@ -52,7 +72,7 @@ async fn on_a_distant_store_the_files_of_a_query_are_opened_before_the_head_is_f
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn on_a_distant_store_new_files_are_opened_without_waiting_for_the_small_parts_of_a_query() {
+async fn on_a_distant_store_the_small_tables_of_a_query_are_fetched_together_as_it_arrives() {
     let store = store();
     let (writer, reader) = (Node::start(&store), Node::start(&store));
     let statements = [
@@ -60,30 +80,103 @@ async fn on_a_distant_store_new_files_are_opened_without_waiting_for_the_small_p
         "INSERT INTO t SELECT n, sin(n) FROM range(120000) AS numbers(n)",
         "CREATE TABLE wanted (n BIGINT)",
         "INSERT INTO wanted VALUES (0), (7)",
+        "CREATE TABLE least (n BIGINT)",
+        "INSERT INTO least VALUES (1), (2)",
     ];
     writer.run(&statements).await;
-    for name in ["t", "wanted"] {
+    for name in ["t", "wanted", "least"] {
         reader.tables.snapshot(&TableName::parse(name).unwrap()).await.unwrap();
     }
-    let distant = Duration::from_millis(100);
-    store.set_profile(Profile { median: distant, p99: distant, ..Profile::default() });
-    try_join_all((0..64).map(|_| reader.bucket.get("nothing"))).await.unwrap();
+    make_distant(&reader).await;
 
-    let (fetched, mut fetches) = mpsc::unbounded_channel();
-    reader.link.hold_back(move |_, key| {
-        if key.starts_with("tables/t/data/") {
-            fetched.send(()).ok();
+    let mut reads = watch(&reader, |key| key.contains("/data/") || key.starts_with("packs/"));
+    let fetched = async {
+        let mut keys = Vec::new();
+        let has = |keys: &[String], folder: &str| keys.iter().any(|it| it.starts_with(folder));
+        while !has(&keys, "tables/wanted/data/") || !has(&keys, "tables/least/data/") {
+            keys.push(next(&reader, &mut reads).await);
         }
-        key.contains("/_delta_log/") || key.starts_with("tables/wanted/data/")
-    });
-    let opened = async {
-        let opened = reader.bucket.env().timeout(Duration::from_secs(8), fetches.recv()).await;
         reader.link.heal();
-        opened
+        assert!(!has(&keys, "packs/wanted/") && !has(&keys, "packs/least/"), "{keys:?}");
     };
-    let ask = reader.ask("SELECT count(x) FROM t WHERE n IN (SELECT n FROM wanted WHERE n > 1)");
-    let (answer, opened) = tokio::join!(ask, opened);
-    assert_eq!((answer.unwrap(), opened), (vec!["1".to_owned()], Some(Some(()))));
+    let sql = "SELECT count(x) FROM t WHERE n IN (SELECT n FROM wanted WHERE n > (SELECT avg(n) FROM least))";
+    assert_eq!(tokio::join!(reader.ask(sql), fetched).0.unwrap(), ["1"]);
+}
+
+/// A table of one large file for 1970, and then of small ones for 2020 that each have a sensor and a late row of its own.
+async fn busy_table(writer: &Node, batches: std::ops::Range<u64>) {
+    if batches.start == 0 {
+        let statements = [
+            "CREATE TABLE t (ts TIMESTAMP, s INT, x DOUBLE) WITH (time_column = 'ts', series = 's')",
+            "INSERT INTO t SELECT to_timestamp(n), n % 100, sin(n) FROM range(140000) AS numbers(n)",
+        ];
+        writer.run(&statements).await;
+    }
+    for n in batches {
+        let (now, late) = ("TIMESTAMP '2020-06-01'", format!("INTERVAL '{n} hours'"));
+        let rows = format!(
+            "({now}, 0, 1), ({now}, {n} + 100, 1), ({now}, 999, 1), ({now} - {late}, 0, 1)"
+        );
+        writer.ask(&format!("INSERT INTO t VALUES {rows}")).await.unwrap();
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_query_fetches_only_the_new_files_that_have_rows_of_its_series_and_times() {
+    let store = store();
+    let writer = Node::start(&store);
+    busy_table(&writer, 0..70).await;
+    let conditions = [
+        ("s = 117", "1", 1),
+        ("s IN (117, 131, 500)", "2", 2),
+        ("ts BETWEEN '2020-05-31 11:30' AND '2020-05-31 13:30'", "2", 2),
+        ("s = 999 AND ts BETWEEN '2020-05-01' AND '2020-05-31'", "0", 0),
+        ("s = 117 OR ts = '2020-05-31 12:00'", "2", 70),
+        ("s <> 117 AND ts > '2020-01-01'", "279", 70),
+    ];
+    for (condition, count, most_files) in conditions {
+        let reader = Node::start(&store);
+        reader.ask("SELECT 1 FROM t WHERE ts < '1960-01-01'").await.unwrap();
+        let mut reads = watch(&reader, |_| false);
+        let sql = format!("SELECT count(x) FROM t WHERE {condition}");
+        assert_eq!(reader.ask(&sql).await.unwrap(), [count], "{sql}");
+        let keys = BTreeSet::from_iter(std::iter::from_fn(|| reads.try_recv().ok()));
+        let files = keys.iter().filter(|it| it.contains("/data/")).count();
+        assert!(files <= most_files, "{files} files for {sql}");
+    }
+    writer.ask("DELETE FROM t WHERE s = 0 AND ts = '2020-05-31 12:00'").await.unwrap();
+    writer.ask("UPDATE t SET s = 500 WHERE s = 117").await.unwrap();
+    let sql = "SELECT count(x) FROM t WHERE s IN (0, 500) AND ts > '2020-01-01'";
+    assert_eq!(writer.ask(sql).await.unwrap(), ["140"]);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_question_about_the_past_is_read_for_at_once_and_not_decoded_until_its_id_is_known() {
+    let store = store();
+    let (writer, reader) = (Node::start(&store), Node::start(&store));
+    busy_table(&writer, 0..70).await;
+    reader.ask("SELECT 1 FROM t WHERE ts < '1960-01-01'").await.unwrap();
+    let old = reader.tables.snapshot(&TableName::parse("t").unwrap()).await.unwrap();
+    let old = old.files().next().unwrap().key.clone();
+    busy_table(&writer, 70..80).await;
+    make_distant(&reader).await;
+    // By then it goes by the manifest list.
+    reader.bucket.env().sleep(Duration::from_secs(3)).await;
+
+    let (misses, env) = (reader.engine.load().cache.misses, reader.bucket.env());
+    let mut reads = watch(&reader, |key| !key.contains("/data/"));
+    let sql = "SELECT count(x) FROM t WHERE ts < '1970-01-01 00:01' AND s > (SELECT min(x) FROM t WHERE ts < '1971-01-01' AND x > 0.5)";
+    let request = Request { sql: sql.into(), query_id: Some("q".into()), ..Request::default() };
+    let ask = async { cells(reader.engine.execute(request).await?).await };
+    let opened = async {
+        while next(&reader, &mut reads).await != old {}
+        env.sleep(Duration::from_millis(500)).await;
+        assert_eq!(reader.engine.load().cache.misses, misses, "a footer has been read");
+        reader.link.heal();
+    };
+    assert_eq!(tokio::join!(ask, opened).0.unwrap(), [["59"]]);
+    let others = std::iter::from_fn(|| reads.try_recv().ok()).filter(|it| *it != old);
+    assert_eq!(Vec::from_iter(others.filter(|it| it.contains("/data/"))), [""; 0]);
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

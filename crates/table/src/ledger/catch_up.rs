@@ -2,7 +2,8 @@
 //!
 //! 1. The reader starts from the state that it last saw. If it has likely missed many versions, it takes the
 //!    state in the [manifest list](super::manifest_list) instead, or failing that a checkpoint. If that
-//!    guess is from long ago, a query's reader asks for the list beside step 2.
+//!    guess is from long ago, a query's reader asks for the list beside step 2. It also takes that step beside
+//!    the reads of any manifests that it lacks.
 //! 2. It asks at once for the versions that it expects, for a few more, and for the [witnesses](super::losses).
 //!    The first empty slot is the end. That GET was sent after the question was asked, so the state has every
 //!    write that was acknowledged before it, on any node.
@@ -14,14 +15,14 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use apiary_bucket::Moment;
+use apiary_bucket::{Moment, Task};
 use futures::FutureExt;
 use futures::future::{BoxFuture, OptionFuture, Shared, WeakShared, try_join_all};
 
-use super::losses::{Care, End, LONGEST_PROBED_HOLE, Reading};
+use super::losses::{Asked, Care, End, LONGEST_PROBED_HOLE, Reading};
 use super::manifest_list::LISTED_EVERY_VERSIONS;
 use super::old_manifests::fetch_all;
-use super::{Ledger, MOST_READ_AHEAD, Position, State};
+use super::{Entry, Ledger, MOST_READ_AHEAD, Position, State};
 use crate::recovery::bulk::unless_damaged;
 use crate::{Result, Version};
 
@@ -86,7 +87,7 @@ impl Known {
         let had_stopped = self.at - self.written_at > STOPPED_AFTER.max(pace * 5);
         let expected = if had_stopped { 0 } else { idle.div_duration_f64(pace) as u64 };
         let (may_skip, is_old) = (idle > LIST_DELAY * 2, idle > STOPPED_AFTER);
-        Start { state: self.state.clone(), expected, may_skip, is_old }
+        Start { state: self.state.clone(), expected, may_skip, is_old, begun: None }
     }
 }
 
@@ -99,12 +100,29 @@ struct Start {
     may_skip: bool,
     /// Whether `expected` rests on what the table did so long ago that it may be far too few.
     is_old: bool,
+    /// What was asked while the state was being loaded.
+    begun: Option<(Round, Asked)>,
+}
+
+/// Versions that have been asked for all at once.
+struct Round {
+    first: Version,
+    asked_at: Moment,
+    /// The ledger was known to reach this far before then.
+    reach_before: Version,
+    /// The last is only the successor of the one before it.
+    reads: Vec<Task<Result<Option<Arc<Entry>>>>>,
+}
+
+/// How far a manifest list is likely to be behind a ledger of this `pace`.
+fn lag_of_list(pace: Duration) -> Duration {
+    LIST_DELAY + pace * LISTED_EVERY_VERSIONS as u32 / 2
 }
 
 impl Start {
     /// From a `state` that no manifest list is known to be ahead of.
     fn without_list(state: Arc<State>, expected: u64) -> Start {
-        Start { state, expected, may_skip: false, is_old: false }
+        Start { state, expected, may_skip: false, is_old: false, begun: None }
     }
 }
 
@@ -149,7 +167,7 @@ impl Ledger {
         let is_cold = || self.known.lock().as_ref().is_none_or(|it| env.since(it.at) >= WARM_FOR);
         let turn = OptionFuture::from(is_cold().then(|| self.cold_start.lock())).await;
         let _turn = turn.filter(|_| is_cold());
-        Ok(self.catch_up(self.start().await?, FloorCheck::Now, care).await?.0)
+        Ok(self.catch_up(self.start(FloorCheck::Now).await?, FloorCheck::Now, care).await?.0)
     }
 
     /// [`Ledger::partial_latest`] one round trip sooner, with the floor's check under way.
@@ -171,10 +189,8 @@ impl Ledger {
         if let Some(at) = last_began_at {
             env.sleep_until(at + self.bucket.round_trip() / READINGS_PER_ROUND_TRIP).await;
         }
-        let start = self.start().await;
-        // No more queries may share this reading: one that arrives from now on may follow a write
-        // that these GETs miss.
-        *self.shared_readings.lock() = SharedReadings { upcoming: None, began_at: Some(env.now()) };
+        let start = self.start(FloorCheck::Later).await;
+        self.stop_sharing();
         let start = start?;
         let read_from = |start| self.catch_up(start, FloorCheck::Later, Care::Thorough);
         // A table that was quiet may have become busy, which the first round would only reveal. So the list is
@@ -215,6 +231,12 @@ impl Ledger {
         Ok((state, SnapshotCheck(check)))
     }
 
+    /// No more queries may share the upcoming reading: one that arrives from now on may follow a write that its GETs miss.
+    fn stop_sharing(&self) {
+        let began_at = Some(self.bucket.env().now());
+        *self.shared_readings.lock() = SharedReadings { upcoming: None, began_at };
+    }
+
     /// Waits until some reader has a state that is only a few versions behind the head, and guesses how many.
     /// It makes no request.
     pub(crate) async fn until_recent(&self) -> (Arc<State>, u64) {
@@ -227,7 +249,7 @@ impl Ledger {
         (start.expected <= MOST_WORTH_READING || !start.may_skip).then_some(start)
     }
 
-    async fn start(&self) -> Result<Start> {
+    async fn start(&self, check: FloorCheck) -> Result<Start> {
         let env = self.bucket.env();
         if let Some(start) = self.nearby_start() {
             return Ok(start);
@@ -239,7 +261,36 @@ impl Ledger {
         let known = self.known.lock().clone();
         let Some(Known { state, at, .. }) = known else { return self.first_start().await };
         let expected = if env.since(at) > LISTED_WITHIN { FEW } else { MOST_WORTH_READING };
-        Ok(self.start_from_list(&state).await?.unwrap_or(Start::without_list(state, expected)))
+        let listed = match check {
+            FloorCheck::Now => self.start_from_list(&state).await?,
+            FloorCheck::Later => Box::pin(self.start_from_list_beside_versions(&state)).await?,
+        };
+        Ok(listed.unwrap_or(Start::without_list(state, expected)))
+    }
+
+    /// [`Ledger::start_from_list`] for the upcoming reading of queries. If the list names manifests that have to be
+    /// fetched, the versions after it are asked for meanwhile.
+    async fn start_from_list_beside_versions(&self, state: &State) -> Result<Option<Start>> {
+        let Some(list) = self.read_list().await? else { return Ok(None) };
+        let (first, expected) =
+            (list.position.next, lag_of_list(list.pace).div_duration_f64(list.pace));
+        let mut listed = std::pin::pin!(self.state_in(list, state));
+        if let Some(listed) = listed.as_mut().now_or_never() {
+            return Ok(listed?.map(|it| self.start_from_listed(it)));
+        }
+        self.stop_sharing();
+        let witnesses = self.ask_witnesses(first);
+        let round = self.ask_for(first, expected as u64, Care::Thorough);
+        let start = listed.await.map(|listed| listed.map(|it| self.start_from_listed(it)));
+        match start {
+            Ok(Some(start)) if start.state.next == first => {
+                Ok(Some(Start { begun: Some((round, witnesses)), ..start }))
+            }
+            other => {
+                self.dismiss_witnesses(&witnesses);
+                other
+            }
+        }
     }
 
     async fn first_start(&self) -> Result<Start> {
@@ -268,11 +319,13 @@ impl Ledger {
             true => Box::pin(self.checked_listed_state_after(state)).await?,
             false => Box::pin(self.listed_state_after(state)).await?,
         };
-        let Some(listed) = listed else { return Ok(None) };
-        let now = self.bucket.env().now();
-        let lag = LIST_DELAY + listed.pace * LISTED_EVERY_VERSIONS as u32 / 2;
+        Ok(listed.map(|it| self.start_from_listed(it)))
+    }
+
+    fn start_from_listed(&self, listed: Arc<State>) -> Start {
+        let (now, lag) = (self.bucket.env().now(), lag_of_list(listed.pace));
         let Start { state, expected, .. } = self.learn(listed, now.earlier_by(lag)).start(now);
-        Ok(Some(Start::without_list(state, expected)))
+        Start::without_list(state, expected)
     }
 
     /// The listed state for a node that opens the table. A power cut harms the newest objects, so that node also
@@ -299,16 +352,18 @@ impl Ledger {
 
     async fn catch_up(
         &self,
-        Start { state: mut base, mut expected, mut may_skip, .. }: Start,
+        Start { state: mut base, mut expected, mut may_skip, begun, .. }: Start,
         check: FloorCheck,
         care: Care,
     ) -> Result<(Arc<State>, Option<Unchecked>)> {
         let (mut state, mut may_load_checkpoint) = (base.clone(), true);
         let mut least_expected = FEW + 1;
         let is_near_end = care == Care::Thorough && state.stamp.is_some();
-        let mut asked = is_near_end.then(|| self.ask_witnesses(state.next));
+        let (mut begun, asked) = begun.unzip();
+        let mut asked = asked.or_else(|| is_near_end.then(|| self.ask_witnesses(state.next)));
         loop {
-            let reading = match self.read_on(&mut state, expected, care).await {
+            let round = begun.take().unwrap_or_else(|| self.ask_for(state.next, expected, care));
+            let reading = match self.read_on(&mut state, round).await {
                 Ok(None) => {
                     asked.take().inspect(|asked| self.dismiss_witnesses(asked));
                     // The last version's age says how many follow it, unless that has proved too few.
@@ -365,23 +420,27 @@ impl Ledger {
         }
     }
 
-    /// Applies to `state` the `expected` versions and a few more, asked for all at once, and says where the
-    /// ledger ends if it does before that.
-    async fn read_on(
-        &self,
-        state: &mut Arc<State>,
-        expected: u64,
-        care: Care,
-    ) -> Result<Option<End>> {
+    /// Asks for the `expected` versions from `first` on, and a few more.
+    fn ask_for(&self, first: Version, expected: u64, care: Care) -> Round {
         let reach_before = self.reach().unwrap_or_default();
         let asked_at = self.bucket.env().now();
         let beyond = if care == Care::Thorough { LONGEST_PROBED_HOLE } else { 1 };
-        let most = MOST_READ_AHEAD.min(expected + expected / 2 + beyond);
-        // One more is asked for, as the successor of the last.
-        let versions = (state.next.0..=state.next.0 + most).map(Version);
-        let read = |version| self.bucket.spawn(self.fetch(version, care));
-        let mut reads = Vec::from_iter(versions.map(read)).into_iter();
-        for _ in 0..most {
+        let most = MOST_READ_AHEAD.min(expected.saturating_add(expected / 2 + beyond));
+        let read = |version| self.bucket.spawn(self.fetch(Version(version), care));
+        Round {
+            first,
+            asked_at,
+            reach_before,
+            reads: (first.0..=first.0 + most).map(read).collect(),
+        }
+    }
+
+    /// Applies to `state` the versions of `round`, and says where the ledger ends if it does among them.
+    async fn read_on(&self, state: &mut Arc<State>, round: Round) -> Result<Option<End>> {
+        let Round { first, asked_at, reach_before, reads } = round;
+        assert_eq!(first, state.next, "a round begins where the state ends");
+        let mut reads = reads.into_iter();
+        while reads.len() > 1 {
             let Some(entry) = reads.next().expect("that many were asked for").await? else {
                 let (version, following) = (state.next, reads.collect());
                 return Ok(Some(End { version, asked_at, reach_before, following, asked: None }));

@@ -42,7 +42,7 @@ pub(super) struct ManifestList {
     /// Nothing else tells a reader that skips ahead that it is still in its own bucket.
     bucket_id: Option<String>,
     pub(super) position: Position,
-    pace: Duration,
+    pub(super) pace: Duration,
     floor: FloorMark,
     /// Without what is in the page.
     files: FileList,

@@ -30,8 +30,8 @@ impl Snapshot {
         let newest = self.newest_files().take(2 * MOST_FILES).map(|it| &**it);
         let like = newest.filter(is_small).find(repeats).filter(|_| self.is_steadily_written());
         let Some(like) = like else { return Vec::new() };
-        // Half as many again as are expected are seldom too few.
-        let count = expected.saturating_add(expected.div_ceil(2));
+        // A file that is not guessed is still fetched beside the floor's check.
+        let count = expected.saturating_add(expected.div_ceil(4));
         let versions = (next.0..)
             .take(MOST_FILES)
             .take(count.min(MOST_BYTES / like.size_bytes.max(1)) as usize);

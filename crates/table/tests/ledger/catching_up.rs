@@ -84,6 +84,44 @@ async fn catching_up_costs_the_same_however_long_a_node_was_idle() -> Result<()>
 }
 
 #[tokio::test(start_paused = true)]
+async fn new_manifests_cost_no_round_and_a_query_that_arrives_meanwhile_sees_later_writes()
+-> Result<()> {
+    let (_store, writer, reader) = farm("1 day").await;
+    let writing = keep_writing(&writer, 0);
+    sleep(seconds(40)).await;
+    ask(&reader).await?;
+    sleep(seconds(60)).await;
+    let (fetched, mut fetches) = tokio::sync::mpsc::unbounded_channel();
+    let note_manifests = |holds_them: bool| {
+        let fetched = fetched.clone();
+        let note = move |key: &str| key.starts_with(MANIFESTS) && fetched.send(()).is_ok();
+        reader.link.hold_back(move |_, key| note(key) && holds_them);
+    };
+    note_manifests(false);
+    assert_eq!(ask(&reader).await?.1, 2);
+    assert!(fetches.try_recv().is_ok(), "no manifest was new");
+
+    sleep(seconds(60)).await;
+    drop(writing);
+    while fetches.try_recv().is_ok() {}
+    note_manifests(true);
+    let table = readings();
+    let second = async {
+        fetches.recv().await;
+        sleep(ROUND_TRIP * 2).await;
+        let written = writer.write(-10).await?.version;
+        let heal = async {
+            sleep(ROUND_TRIP).await;
+            reader.link.heal();
+        };
+        let (snapshot, _) = tokio::join!(reader.tables.likely_snapshot(&table), heal).0?;
+        assert_eq!(snapshot.version(), written);
+        Ok(())
+    };
+    tokio::try_join!(reader.tables.likely_snapshot(&table), second).map(drop)
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_quiet_table_takes_one_round_however_long_ago_it_was_read() -> Result<()> {
     let (_store, writer, reader) = farm("1 day").await;
     write(&writer, 0..300).await?;

@@ -115,6 +115,18 @@ async fn cells_that_would_fill_many_results_are_not_kept() {
         (explain(&node, &by_minute(2)).await, explain(&node, &by_minute(150)).await);
     assert!(narrow.contains(TO_BE_KEPT), "{narrow}");
     assert!(!wide.contains(TO_BE_KEPT), "{wide}");
+
+    // Nor are they looked for where a few series are soon read, which would take a round trip.
+    let reader = Node::start(&node.store);
+    let (listed, mut listings) = tokio::sync::mpsc::unbounded_channel();
+    reader.link.hold_back(move |_, key| key.starts_with("partials/") && listed.send(()).is_err());
+    for (condition, is_listed) in [("sensor = 's1'", false), ("true", true)] {
+        reader
+            .ask(&format!("SELECT corr(depth, price) FROM readings WHERE {condition}"))
+            .await
+            .unwrap();
+        assert_eq!(listings.try_recv().is_ok(), is_listed, "{condition}");
+    }
 }
 
 /// How many cells the bucket has once upkeep has had a round, and when the next is due.
