@@ -8,6 +8,7 @@ use apiary_exec::error::Result;
 use apiary_exec::runtime::batches::{conform, without_views};
 use apiary_exec::runtime::rewrites::{Rewrite, Rewrites};
 use apiary_exec::runtime::{Class, Permit, Rows, Runner, hold_back_answer};
+use apiary_exec::tree::Walk;
 use apiary_planner::catalog::fetch_manifests_for;
 use apiary_planner::optimizer::batch_size::{MAX_REPEATED_BYTES, take_small_batches};
 use apiary_planner::optimizer::merge_joins::Joins;
@@ -222,12 +223,13 @@ impl Query {
         }
     }
 
-    /// Opens its files if it is light, and fetches some of their pages if it reads summaries. A scan of raw rows may
+    /// Opens its files if it is light. It fetches some of their pages too, unless it scans raw rows and may
     /// end early or go to the swarm.
     pub(crate) async fn fetch_ahead(self) -> Result<()> {
         let Some(plan) = self.physical.into_inner() else { return Ok(()) };
         let opening = self.planning.open_ahead(&plan);
-        if self.summaries.beat_a_swarm() {
+        let has_limit = |node: &LogicalPlan| Ok(node.fetch()?.is_some());
+        if self.summaries.beat_a_swarm() || self.is_light && !self.logical.exists(has_limit)? {
             let (plan, context) =
                 (fusion::with_filters_folded(plan)?, self.planning.state.task_ctx());
             apiary_exec::scan::fetch_ahead(&plan, &context, opening.is_some()).await?;

@@ -21,8 +21,8 @@ use super::{Piece, Reader, ScanExec, ScanFile};
 const MOST_FILES: usize = 256;
 const MOST_BYTES: u64 = 8 << 20;
 /// The ledger's reads share the link with the pages that are fetched ahead. A rural one carries this in about the
-/// round trip by which they are early.
-const MOST_PAGE_BYTES: u64 = 2 << 20;
+/// round trip by which they are early, and the rest wait for the head.
+const MOST_PAGE_BYTES: u64 = 1_280 << 10;
 
 /// Starts to open the files that `plan` scans, unless they are many. That goes on for as long as the task
 /// is kept. A file that cannot be read is left for its scan to find.

@@ -172,10 +172,15 @@ impl Call for StockCard {
         let reader = &resources.reader;
         let Some(disk) = reader.disk() else { return Ok(None) };
         disk.until_written().await;
-        let (counts, mut allotment) = (disk.counts(), Allotment::default());
-        for (snapshot, homes) in &self.tables {
-            allotment.add(&*snapshot.get()?, homes, self.cache);
-        }
+        // That takes a tenth of a second for a large table, and this thread also takes the calls of queries.
+        let allot = move || {
+            let mut allotment = Allotment::default();
+            for (snapshot, homes) in &self.tables {
+                allotment.add(&*snapshot.get()?, homes, self.cache);
+            }
+            Result::Ok(allotment)
+        };
+        let (counts, allotment) = (disk.counts(), resources.bucket.env().compute(allot).await?);
         let (slowness, expects_rows) =
             (allotment.slowness(&counts), allotment.expects_rows.clone());
 
