@@ -125,7 +125,7 @@ impl Call for OptimiseEarly {
         let (resources, is_distant) = (cx.resources(), !cx.resources().bucket.is_near());
         // Planning runs the small parts of a query one after another, and only then comes to the large table.
         let small = tables.values().filter(|it| is_distant && tables.len() > 1 && is_small(it));
-        small.flat_map(|it| it.files()).for_each(|file| resources.start_opening(file));
+        small.flat_map(|it| it.newest_files()).for_each(|file| resources.start_opening(file));
         let optimise = async move {
             let Some(first) = Optimised::of_sql(&state, &self.sql, &tables).await? else {
                 return Ok(None);

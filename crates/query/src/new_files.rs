@@ -46,12 +46,20 @@ impl Call for FetchNewFiles {
     type Reply = ();
 
     async fn run(self, cx: Context) -> Result<()> {
-        let (early, resources) = (self.early.get()?, cx.resources());
-        let tables = self.session.tables.by_name()?;
+        let resources = cx.resources().clone();
+        let has_plan = may_plan_ahead(&resources);
+        let permit = resources.runner.admit_at_once(cx.account());
+        permit.run(async move { self.start(&resources, has_plan) }).await
+    }
+}
+
+impl FetchNewFiles {
+    fn start(self, resources: &Resources, has_plan: bool) -> Result<()> {
+        let (early, tables) = (self.early.get()?, self.session.tables.by_name()?);
         let Some(query) = early.over(early.recent.get_or_init(|| tables))? else { return Ok(()) };
         let is_near = resources.bucket.is_near();
         let most_bytes = if is_near { Checksums::READ_WHOLE_BYTES } else { TINY_FILE_BYTES };
-        let mut room_bytes = if may_plan_ahead(resources) { 0 } else { MOST_BYTES };
+        let mut room_bytes = if has_plan { 0 } else { MOST_BYTES };
         for Newest { snapshot, files, wants_the_next, .. } in Newest::in_plan(&query.logical)? {
             let Some(&behind) = self.behind.get(snapshot.name()) else { continue };
             if wants_the_next {

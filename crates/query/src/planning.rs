@@ -47,11 +47,9 @@ impl Call for Plan {
         let mut state = self.session.open(&cx)?;
         state.config_mut().options_mut().extensions.insert(cx.rewrites());
         state.config_mut().set_extension(Arc::new(self.search_above));
-        let mut early = None;
-        if let Some(held) = self.early.map(|it| it.get()).transpose()? {
-            early = held.within(&self.session, &mut state)?;
-            early.iter().try_for_each(|query| fetch_newly_merged(resources, &held, query))?;
-        }
+        let early = self.early.map(|it| it.get()).transpose()?;
+        let begun = early.as_ref().map(|it| it.within(&self.session, &mut state));
+        let early = early.zip(begun.transpose()?.flatten());
         let start_time = state.execution_props().query_execution_start_time;
         let partials = Arc::clone(&resources.partials);
         let Plan { keeping, build, nodes, .. } = self;
@@ -59,13 +57,16 @@ impl Call for Plan {
         let keeper = Some(Keeper { partials, keeping, build, nodes, most_local_rows });
         let env = resources.bucket.env().clone();
         let planning = Planning { state, env, packs, facts: Arc::default(), keeper };
-        let (tree, packs) = (self.tree.take()?, Arc::clone(&resources.packs));
+        let (tree, resources) = (self.tree.take()?, resources.clone());
         let plan = cx.run(async move {
             let optimised = match early {
-                Some(optimised) => optimised,
+                Some((early, optimised)) => {
+                    fetch_newly_merged(&resources, &early, &optimised)?;
+                    optimised
+                }
                 None => Optimised::of(&planning.state, tree).await?,
             };
-            Query::plan(planning, optimised, packs).await
+            Query::plan(planning, optimised, resources.packs).await
         });
         let mut query = account.time(|profile| &mut profile.plan, plan).await?;
         query.by_shares = by_shares::wherever_it_suits;

@@ -19,7 +19,7 @@ use super::{DataFile, ValueFilter, page_filters, sorted_layout};
 use crate::Definition;
 
 const TAG: &str = "apiary.presence";
-/// A file of a higher level is cut by time and stays for long, and each query would have to go through its tag.
+/// A file of a higher level stays for long, as does one that is cut by time, and each query would have to go through its tag.
 const LAST_LEVEL: u8 = 2;
 const MINUTE_MICROS: i64 = 60_000_000;
 /// A row that is further than this from the median time is a stray.
@@ -89,7 +89,7 @@ impl DataFile {
 
 /// Takes the tag from a file whose `tags` show that it is no longer new.
 pub(crate) fn forget_unless_new(tags: &mut BTreeMap<String, String>) {
-    if sorted_layout::level(tags) > Some(LAST_LEVEL) {
+    if !sorted_layout::is_uncut_up_to(LAST_LEVEL, tags) {
         tags.remove(TAG);
     }
 }

@@ -33,6 +33,9 @@ pub struct SortedLayout {
 }
 
 impl SortedLayout {
+    /// The widest stretch of time that a file is cut for.
+    pub const ERA_HOURS: i64 = 512 * 24;
+
     pub(crate) fn tags(&self, definition: &Definition) -> Tags {
         let tags = [
             (SORTED_BY, Some(sorted_by(definition))),
@@ -49,10 +52,7 @@ impl SortedLayout {
         if !is_sorted_as(tags, definition) {
             return None;
         }
-        let hours = tags.get(HOURS).and_then(|hours| {
-            let (start, end) = hours.split_once("..")?;
-            Some(start.parse().ok()?..end.parse().ok()?)
-        });
+        let hours = tags.get(HOURS).and_then(parse_hours);
         let level = tags.get(LEVEL)?.parse().ok()?;
         let slice_minutes = slice_minutes(tags);
         let (committed_by_ms, stated_by_ms) = (committed_by_ms(tags), stated_by_ms(tags));
@@ -60,9 +60,16 @@ impl SortedLayout {
     }
 }
 
-/// The [level](SortedLayout::level) of a file that is being written.
-pub(super) fn level(tags: &Tags) -> Option<u8> {
-    tags.get(LEVEL)?.parse().ok()
+/// Whether a file with these `tags` has yet to be cut for a stretch of time of its own, and is of no higher level than `last`.
+pub(super) fn is_uncut_up_to(last: u8, tags: &Tags) -> bool {
+    let (level, hours) = (tags.get(LEVEL), tags.get(HOURS).and_then(|it| parse_hours(it)));
+    level.is_none_or(|it| it.parse().is_ok_and(|level: u8| level <= last))
+        && hours.is_none_or(|it| it.end.saturating_sub(it.start) >= SortedLayout::ERA_HOURS)
+}
+
+fn parse_hours(tag: &str) -> Option<Range<i64>> {
+    let (start, end) = tag.split_once("..")?;
+    Some(start.parse().ok()?..end.parse().ok()?)
 }
 
 /// Whether the tag is [`sorted_by`]. That is asked of every file of a scan, so no text is made.

@@ -11,7 +11,7 @@ pub(super) const MICROS_PER_HOUR: i64 = 60 * MICROS_PER_MINUTE;
 
 /// The widest span, 512 days. Rows of different eras never share a file if it can be helped, so a
 /// reading from 1970 spoils no other's statistics.
-const ERA_HOURS: i64 = 512 * 24;
+const ERA_HOURS: i64 = apiary_table::SortedLayout::ERA_HOURS;
 
 const WIDTHS_HOURS: [i64; 14] = [
     1,

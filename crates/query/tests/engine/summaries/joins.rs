@@ -161,7 +161,9 @@ async fn the_rows_at_the_last_time_are_latest_rows_though_the_subquery_is_left_i
         ("sensor = 's1' AND ts <= '2027-01-01'", "sensor = 's1' AND ts <= '2027-01-01'", 2),
         ("field = 1 AND ticks % 8 > 1", "field = 1", 2),
         ("sensor IS NULL", "sensor IS NULL", 2),
-        ("sensor = 's11'", "sensor = 's11'", 2),
+        ("sensor > 's1' AND sensor < 's2'", "sensor > 's1' AND sensor < 's2'", 2),
+        // The ledger shows that the file has no such sensor.
+        ("sensor = 's11'", "sensor = 's11'", 0),
         ("true", "sensor = 's2'", 1),
         ("ticks % 1000 = 7", "ticks % 1000 = 7", 0),
         ("ts < to_timestamp(1790000100)", "ts < to_timestamp(1790000100)", 0),
