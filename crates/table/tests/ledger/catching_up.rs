@@ -2,14 +2,12 @@
 
 use std::collections::BTreeSet;
 use std::ops::Range;
-use std::sync::Arc;
 use std::time::Duration;
 
 use apiary_bucket::sim::{Profile, SimStore};
 use apiary_bucket::{Task, Verb};
-use apiary_table::{AsOf, Prefetcher, Result, Snapshot, check};
+use apiary_table::{AsOf, Result, Snapshot, check};
 use futures::future::try_join_all;
-use parking_lot::Mutex;
 use tokio::time::sleep;
 
 use crate::farm::{Node, readings, seconds};
@@ -86,6 +84,44 @@ async fn catching_up_costs_the_same_however_long_a_node_was_idle() -> Result<()>
 }
 
 #[tokio::test(start_paused = true)]
+async fn new_manifests_cost_no_round_and_a_query_that_arrives_meanwhile_sees_later_writes()
+-> Result<()> {
+    let (_store, writer, reader) = farm("1 day").await;
+    let writing = keep_writing(&writer, 0);
+    sleep(seconds(40)).await;
+    ask(&reader).await?;
+    sleep(seconds(60)).await;
+    let (fetched, mut fetches) = tokio::sync::mpsc::unbounded_channel();
+    let note_manifests = |holds_them: bool| {
+        let fetched = fetched.clone();
+        let note = move |key: &str| key.starts_with(MANIFESTS) && fetched.send(()).is_ok();
+        reader.link.hold_back(move |_, key| note(key) && holds_them);
+    };
+    note_manifests(false);
+    assert_eq!(ask(&reader).await?.1, 2);
+    assert!(fetches.try_recv().is_ok(), "no manifest was new");
+
+    sleep(seconds(60)).await;
+    drop(writing);
+    while fetches.try_recv().is_ok() {}
+    note_manifests(true);
+    let table = readings();
+    let second = async {
+        fetches.recv().await;
+        sleep(ROUND_TRIP * 2).await;
+        let written = writer.write(-10).await?.version;
+        let heal = async {
+            sleep(ROUND_TRIP).await;
+            reader.link.heal();
+        };
+        let (snapshot, _) = tokio::join!(reader.tables.likely_snapshot(&table), heal).0?;
+        assert_eq!(snapshot.version(), written);
+        Ok(())
+    };
+    tokio::try_join!(reader.tables.likely_snapshot(&table), second).map(drop)
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_quiet_table_takes_one_round_however_long_ago_it_was_read() -> Result<()> {
     let (_store, writer, reader) = farm("1 day").await;
     write(&writer, 0..300).await?;
@@ -140,31 +176,23 @@ async fn queries_share_a_reading_only_if_it_has_yet_to_ask_for_versions() -> Res
     tokio::try_join!(reader.tables.likely_snapshot(&table), second).map(drop)
 }
 
-#[derive(Debug, Default)]
-struct Announced(Mutex<BTreeSet<String>>);
-
-impl Prefetcher for Announced {
-    fn prefetch(&self, keys: Vec<String>) {
-        self.0.lock().extend(keys);
-    }
-}
-
 #[tokio::test(start_paused = true)]
 async fn the_newest_files_are_named_before_their_versions_are_read() -> Result<()> {
     let (_store, writer, reader) = farm("1 day").await;
-    let (_writing, announced) = (keep_writing(&writer, 0), Arc::new(Announced::default()));
-    reader.tables.prefetch_with(announced.clone());
+    let (_writing, table) = (keep_writing(&writer, 0), readings());
     sleep(seconds(40)).await;
     let mut seen = ask(&reader).await?.0;
     for idle in [1, 2, 10, 1] {
         sleep(seconds(idle)).await;
-        announced.0.lock().clear();
-        let snapshot = ask(&reader).await?.0;
+        let ((recent, behind), (snapshot, ..)) =
+            tokio::try_join!(biased; reader.tables.until_recent_snapshot(&table), ask(&reader))?;
+        assert!(recent.version() < snapshot.version());
         let new =
             BTreeSet::from_iter(keys(&snapshot).into_iter().filter(|it| seen.file(it).is_none()));
-        let announced = announced.0.lock();
-        assert!(!new.is_empty() && new.is_subset(&announced), "{new:?} {announced:?}");
-        assert!(announced.len() <= new.len() + 6);
+        let listed = keys(&recent).into_iter().filter(|it| seen.file(it).is_none());
+        let named = BTreeSet::from_iter(listed.chain(recent.likely_next_files(behind, 64 << 10)));
+        assert!(!new.is_empty() && new.is_subset(&named), "{new:?} {named:?}");
+        assert!(named.len() <= new.len() + 6);
         seen = snapshot;
     }
     Ok(())
