@@ -28,7 +28,7 @@ fn handlers() -> Vec<Handler> {
         handler::<planning::Plan>(),
         handler::<plan::Start>(),
         handler::<read_ahead::ReadAhead>(),
-        handler::<read_ahead::StockLatestRows>(),
+        handler::<packer::ReadIndexes>(),
         handler::<swarm::Explain>(),
         handler::<swarm::IsWorthSpreading>(),
         handler::<swarm::OpenJob>(),

@@ -6,11 +6,11 @@ use apiary_bucket::Bucket;
 use apiary_exec::error::{Error, Result};
 use apiary_exec::runtime::{Account, Class};
 use apiary_exec::wire::{Held, Json};
-use apiary_planner::summary::packs::{Member, MergePlan, Progress};
+use apiary_planner::summary::packs::{self as contents, Member, MergePlan, Pack, Progress};
 use apiary_planner::summary::{Manifest, Summarised};
-use apiary_table::{DataFile, Snapshot, Tables};
+use apiary_table::{DataFile, Snapshot, TableName, Tables};
 use apiary_upkeep::is_in_a_cell;
-use apiary_upkeep::packs::{self, Maker, Pace, PackKind, PartUploader};
+use apiary_upkeep::packs::{self, Maker, Pace, PackKind, PartUploader, Tier};
 use async_trait::async_trait;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -21,8 +21,8 @@ use crate::worker::{Call, Client, Context, Worker};
 /// The upkeep task of packing a table's summaries.
 pub type Packer = packs::Packer<Rollups>;
 
-/// A file this many times smaller than most has too few rollups to share a pack with them.
-const SMALL: u64 = 8;
+/// A cumulative pack of no more than this takes as little as a look-up, and does not queue behind scans.
+const LIGHT_BYTES: u64 = 4 << 20;
 
 pub(crate) fn new(tables: Tables, bucket: Bucket, worker: Worker) -> Packer {
     Packer::new(tables.clone(), bucket, Rollups { tables, worker }, Pace::default())
@@ -51,7 +51,7 @@ impl Maker for Rollups {
         });
         files.sort_by_key(|file| file.rows);
         let usual_rows = files.get(files.len() / 2).map_or(0, |file| file.rows);
-        files.retain(|file| file.rows * SMALL >= usual_rows);
+        files.retain(|file| file.rows * contents::SMALL >= usual_rows);
         files
     }
 
@@ -72,32 +72,51 @@ impl Maker for Rollups {
         self.tables.recent_files()
     }
 
-    /// A row that has no time can sort anywhere, so no merge of latest rows could drop it.
-    fn can_accumulate(&self, snapshot: &Snapshot, file: &DataFile) -> bool {
-        Summarised::file(file, snapshot.definition())
-            .is_ok_and(|it| it.is_complete(snapshot, &it.manifest.time_column))
-    }
-
-    fn is_worth_accumulating(&self, snapshot: &Snapshot, members: &[Member]) -> bool {
-        let members: Option<Vec<_>> = members.iter().map(|it| summarised(snapshot, it)).collect();
-        members.is_some_and(|members| MergePlan::is_worth_accumulating(snapshot, &members))
-    }
-
-    async fn accumulate(
+    fn tiers<'a>(
         &self,
         snapshot: &Snapshot,
-        members: &[Member],
+        loose: Vec<&'a DataFile>,
+    ) -> Vec<(Tier, &'a DataFile)> {
+        contents::tiers(snapshot, loose, self.now_micros())
+    }
+
+    fn can_accumulate(&self, snapshot: &Snapshot, pack: &Pack) -> bool {
+        contents::can_accumulate(snapshot, pack, self.now_micros())
+    }
+
+    fn is_worth_making(&self, snapshot: &Snapshot, members: &[Member], kind: PackKind) -> bool {
+        all_summarised(snapshot, members)
+            .is_some_and(|members| contents::is_worth_making(snapshot, &members, kind))
+    }
+
+    async fn merge_open(
+        &self,
+        snapshot: &Snapshot,
+        (members, kind): (&[Member], PackKind),
         parts: &mut PartUploader,
     ) -> Result<Manifest> {
-        let manifest = self.make(snapshot, members, parts, PackKind::Cumulative).await?;
-        match manifest.latest {
-            Some(_) => Ok(manifest),
-            None => Err(Error::unsupported("no series column divides the latest rows into shards")),
+        // The names of all the table's files would take longer to send than the latest rows to merge.
+        let members = members.iter().map(|member| match member {
+            Member::Pack(pack) if contents::has_only_latest_rows(kind) => {
+                Member::Pack(pack.with_members(Vec::new()))
+            }
+            _ => member.clone(),
+        });
+        let manifest = self.make(snapshot, &Vec::from_iter(members), parts, kind).await?;
+        match (kind, manifest.latest) {
+            (PackKind::Cumulative(_), None) => {
+                Err(Error::unsupported("no series column divides the latest rows into shards"))
+            }
+            _ => Ok(manifest),
         }
     }
 }
 
 impl Rollups {
+    fn now_micros(&self) -> i64 {
+        self.tables.member().bucket().store_time().timestamp_micros()
+    }
+
     async fn make(
         &self,
         snapshot: &Snapshot,
@@ -107,7 +126,11 @@ impl Rollups {
     ) -> Result<Manifest> {
         let (mut progress, mut restorations) = (None, 0..members.len());
         let mut first = Attempt::FIRST;
-        first.class = Class::Heavy;
+        let is_light = contents::has_only_latest_rows(kind)
+            && all_summarised(snapshot, members).is_some_and(|it| {
+                it.iter().map(contents::bytes_to_accumulate).sum::<u64>() <= LIGHT_BYTES
+            });
+        first.class = if is_light { Class::Light } else { Class::Heavy };
         let mut attempt = first;
         loop {
             match self.step(snapshot, (members, kind), progress.clone(), attempt.class).await {
@@ -150,6 +173,19 @@ impl Rollups {
     }
 }
 
+/// Has the worker read the index of each of these tables' packs, so that its first question need not wait for a large one.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ReadIndexes(pub(crate) Vec<TableName>);
+
+impl Call for ReadIndexes {
+    type Reply = ();
+
+    async fn run(self, cx: Context) -> Result<()> {
+        cx.resources().packs.refresh(self.0.iter()).await;
+        Ok(())
+    }
+}
+
 /// Makes the next few parts of a pack. The node writes them.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Merge {
@@ -165,9 +201,8 @@ impl Call for Merge {
 
     async fn run(self, cx: Context) -> Result<Self::Reply> {
         let (snapshot, permit) = (self.snapshot.get()?, cx.permit()?);
-        let members =
-            self.members.0.iter().map(|it| summarised(&snapshot, it).expect("it has a span"));
-        let plan = MergePlan::new(&snapshot, &Vec::from_iter(members), self.kind);
+        let members = all_summarised(&snapshot, &self.members.0).expect("each has a span");
+        let plan = MergePlan::new(&snapshot, &members, self.kind);
         let mut progress = self.progress.0.unwrap_or_else(|| plan.begin(permit.memory_bytes()));
         let session = cx.resources().session(&permit);
         let step = async move {
@@ -178,9 +213,16 @@ impl Call for Merge {
     }
 }
 
+fn all_summarised<'a>(
+    snapshot: &'a Snapshot,
+    members: &'a [Member],
+) -> Option<Vec<Summarised<'a>>> {
+    members.iter().map(|member| summarised(snapshot, member)).collect()
+}
+
 fn summarised<'a>(snapshot: &'a Snapshot, member: &'a Member) -> Option<Summarised<'a>> {
     match member {
-        Member::File(key) => Summarised::file(snapshot.file(key)?, snapshot.definition()).ok(),
+        Member::File(key) => Summarised::any_file(snapshot.file(key)?, snapshot.definition()),
         Member::Pack(pack) => Summarised::pack(pack, snapshot.definition()),
     }
 }

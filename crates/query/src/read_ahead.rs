@@ -12,12 +12,11 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use apiary_exec::error::Result;
+use apiary_exec::runtime::Account;
 use apiary_exec::runtime::rewrites::Rewrites;
-use apiary_exec::runtime::{Account, Traffic};
 use apiary_exec::scan::ScanFile;
 use apiary_exec::wire::Held;
 use apiary_planner::optimizer::Planning;
-use apiary_planner::summary::packs::latest_rows_of;
 use apiary_table::{Checksums, Snapshot, TableName, Tables};
 use futures::future::{join_all, try_join_all};
 use serde::{Deserialize, Serialize};
@@ -125,30 +124,6 @@ fn surely_read(snapshot: &Snapshot) -> Vec<ScanFile> {
     paged.take(MOST_NEW_FOOTERS).map(|file| ScanFile::from(&**file)).collect()
 }
 
-/// Has the worker read the index of each table's packs, and puts the packs' latest rows on the card. Nearly every
-/// look-up needs those, and a board is asked so seldom that it would otherwise fetch them while somebody waits.
-#[derive(Serialize, Deserialize)]
-pub(crate) struct StockLatestRows(pub(crate) Vec<Held<Snapshot>>);
-
-impl Call for StockLatestRows {
-    type Reply = ();
-
-    async fn run(self, cx: Context) -> Result<()> {
-        let resources = cx.resources();
-        for snapshot in self.0 {
-            let snapshot = snapshot.get()?;
-            resources.packs.refresh(std::iter::once(snapshot.name())).await;
-            for index in resources.packs.of(vec![&snapshot]).await.into_values() {
-                for object in latest_rows_of(&index, &snapshot) {
-                    Traffic::in_background(&resources.bucket, resources.reader.footer(&object))
-                        .await;
-                }
-            }
-        }
-        Ok(())
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use apiary_bucket::sim::{Profile, SimStore};
@@ -223,23 +198,5 @@ mod tests {
         let engine = start(&store);
         plan_against(&engine.worker, &request(sql), &[snapshot], None).await.unwrap();
         assert_eq!(count_and_misses(&engine, sql).await, (200_001, 0));
-    }
-
-    #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-    async fn a_look_up_fetches_no_pack_once_the_latest_rows_are_stocked() {
-        let (store, snapshot) = table(8, 25_000).await;
-        let (maker, name) = (start(&store), snapshot.name());
-        while store.contents("packs/t/index").is_empty() {
-            use apiary_upkeep::UpkeepTask;
-            maker.packer().tend(name).await.unwrap();
-            maker.bucket.env().sleep(std::time::Duration::from_millis(500)).await;
-        }
-        let sql = "SELECT count(x) FROM (SELECT DISTINCT ON (s) x FROM t ORDER BY s, ts DESC)";
-        assert_eq!(count_and_misses(&start(&store), sql).await, (1_000, 2));
-
-        let engine = start(&store);
-        let client = Client::new(engine.worker.clone(), Account::default());
-        client.call(StockLatestRows(vec![client.copy_of(&snapshot).await.unwrap()])).await.unwrap();
-        assert_eq!(count_and_misses(&engine, sql).await, (1_000, 1));
     }
 }

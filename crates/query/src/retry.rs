@@ -16,6 +16,9 @@ use apiary_upkeep::partials::is_partial_key;
 /// that joins a restarted job may have to pass several earlier jobs that came to nothing.
 const MOST_CHANGES_OF_VERSIONS: usize = 4;
 
+/// A query does without the open packs if it cannot read one, and then without the others.
+const MOST_DISCARDED_PACKS: usize = 2;
+
 /// How often a statement is run again because its worker died of something else.
 const MOST_RERUNS: usize = 8;
 
@@ -30,6 +33,7 @@ pub(crate) struct Attempt {
     pub(crate) has_joined: bool,
     changes_of_versions: usize,
     reruns: usize,
+    discarded_packs: usize,
 }
 
 /// What the engine must do between two attempts.
@@ -61,6 +65,7 @@ impl Attempt {
         has_joined: false,
         changes_of_versions: 0,
         reruns: 0,
+        discarded_packs: 0,
     };
 
     /// The attempt that follows when this one fails with `error`, or `None` if the error is final.
@@ -75,7 +80,10 @@ impl Attempt {
                 next.reads_partials = false;
                 Preparation::ForgoPartials
             }
-            Retry::LostSummary(key) if is_pack_key(key) && self.is_first => {
+            Retry::LostSummary(key)
+                if is_pack_key(key) && self.discarded_packs < MOST_DISCARDED_PACKS =>
+            {
+                next.discarded_packs += 1;
                 Preparation::DiscardPack(Arc::clone(key))
             }
             Retry::LostSummary(key) if self.reads_summaries || self.has_joined => {

@@ -1,9 +1,9 @@
 //! The indexes of packs that a node has read, and when it reads them again.
 //!
-//! An old index costs only time, and little of that: it lacks the newest few packs. So a query
-//! seldom waits for a large one, although [only its newest part](super::stored) is read again.
+//! A query asks for the [open packs](super::open) of each table, and the index is read only if those go with another. An old
+//! index costs only time. So a query never waits for more than [the newest part](super::stored) of a large one that is in use.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -13,11 +13,12 @@ use futures::future::join_all;
 use parking_lot::Mutex;
 
 use super::closed::read_fold;
-use super::stored::Stored;
-use super::{Index, Indexes, Manifest, Pace, Pack, folder};
+use super::open::OpenPacks;
+use super::stored::{NEWS_BYTES, Stored};
+use super::{Index, Indexes, Manifest, Member, Pace, Pack, folder, stem_of};
 
-const FRESH_FOR: Duration = Duration::from_secs(10);
-/// A large index is read again in the background, unless that was last done this long ago.
+pub(super) const FRESH_FOR: Duration = Duration::from_secs(10);
+/// A large index is read again in the background, unless it was last known to be the present one this long ago.
 pub(super) const USABLE_FOR: Duration = Duration::from_secs(60 * 60);
 /// Any name in a query gets an entry, even if it has no table. Beyond this many, one makes way for each that comes.
 const MOST_TABLES: usize = 1024;
@@ -25,72 +26,159 @@ const MOST_TABLES: usize = 1024;
 /// The indexes that this node has read.
 #[derive(Debug)]
 pub struct Packs<M> {
-    shared: Arc<Shared<M>>,
+    bucket: Bucket,
     fan_in: usize,
-    in_background: Mutex<BTreeMap<TableName, Task<()>>>,
+    tables: Mutex<BTreeMap<TableName, Arc<Entry<M>>>>,
 }
 
 #[derive(Debug)]
-struct Shared<M> {
-    bucket: Bucket,
-    known: Mutex<BTreeMap<TableName, Known<M>>>,
+struct Entry<M> {
+    known: Arc<Mutex<Known<M>>>,
+    /// Queries that come together share one reading, and leave here what goes on in the background.
+    turn: tokio::sync::Mutex<Option<Task<()>>>,
 }
 
 #[derive(Debug)]
 struct Known<M> {
     stored: Stored<M>,
-    checked_at: Moment,
+    open: Option<OpenPacks<M>>,
+    /// The stems of those open packs that could not be read.
+    lost: BTreeSet<String>,
+    /// Both together.
+    index: Arc<Index<M>>,
+    checked_at: Option<Moment>,
     /// Whether the table had too few files for a pack, when it was last queried.
     is_needless: bool,
     /// Read once a query has needed it.
     fold: Option<Arc<Fold>>,
 }
 
+impl<M: Manifest> Known<M> {
+    fn new() -> Known<M> {
+        let (stored, open, lost, index, checked_at, is_needless, fold) = Default::default();
+        Known { stored, open, lost, index, checked_at, is_needless, fold }
+    }
+
+    fn put_together(&mut self) {
+        let open = self.open.as_ref();
+        self.lost.retain(|stem| open.iter().flat_map(|it| it.packs()).any(|it| it.stem == *stem));
+        let index = match open.filter(|it| it.packs().next().is_some()) {
+            Some(open) => Arc::new(open.on_top_of(&self.stored, &self.lost)),
+            None => Arc::clone(&self.stored.index),
+        };
+        // What has been worked out from an index goes by its address.
+        if !index.is_same_as(&self.index) {
+            self.index = index;
+        }
+    }
+}
+
+impl<M> Index<M> {
+    /// Whether it has the same open packs as `other`, and shares all the rest with it.
+    fn is_same_as(&self, other: &Index<M>) -> bool {
+        fn are_same<M>(a: &Pack<M>, b: &Pack<M>) -> bool {
+            let have_same_members = || {
+                a.members.len() == b.members.len()
+                    && a.members.iter().zip(&*b.members).all(|pair| match pair {
+                        (Member::File(a), Member::File(b)) => a == b,
+                        (Member::Pack(a), Member::Pack(b)) => are_same(a, b),
+                        _ => false,
+                    })
+            };
+            a.stem == b.stem && (Arc::ptr_eq(&a.members, &b.members) || have_same_members())
+        }
+        self.0.len() == other.0.len() && self.0.iter().zip(&other.0).all(|(a, b)| are_same(a, b))
+    }
+}
+
 impl<M: Manifest + 'static> Packs<M> {
     /// For tables that are packed at `pace`.
     pub fn new(bucket: Bucket, pace: Pace) -> Self {
-        let shared = Arc::new(Shared { bucket, known: Mutex::default() });
-        Packs { shared, fan_in: pace.fan_in, in_background: Mutex::default() }
+        Packs { bucket, fan_in: pace.fan_in, tables: Mutex::default() }
+    }
+
+    fn entry(&self, table: &TableName) -> Arc<Entry<M>> {
+        let mut tables = self.tables.lock();
+        if tables.len() >= MOST_TABLES && !tables.contains_key(table) {
+            // A large index goes last, since it costs the most to read again.
+            let worth = |known: &Known<M>| (known.stored.is_large, known.checked_at);
+            let first = tables.iter().min_by_key(|(_, it)| worth(&it.known.lock()));
+            first.map(|(name, _)| name.clone()).and_then(|name| tables.remove(&name));
+        }
+        let new = || Entry { known: Arc::new(Mutex::new(Known::new())), turn: None.into() };
+        Arc::clone(tables.entry(table.clone()).or_insert_with(|| Arc::new(new())))
     }
 
     /// Reads those that are unknown or stale. A query does this while it waits for the ledger.
     pub async fn refresh(&self, tables: impl Iterator<Item = &TableName>) {
-        join_all(tables.map(|table| self.refresh_one(table))).await;
+        join_all(tables.map(async |table| self.refresh_one(table, &self.entry(table)).await)).await;
     }
 
-    async fn refresh_one(&self, table: &TableName) {
-        let env = self.shared.bucket.env();
-        let (stored, age) = match self.shared.known.lock().get_mut(table) {
-            Some(known) if known.is_needless || env.since(known.checked_at) <= FRESH_FOR => return,
-            Some(known) => (
-                known.stored.clone(),
-                env.since(std::mem::replace(&mut known.checked_at, env.now())),
-            ),
-            None => (Stored::default(), Duration::MAX),
+    async fn refresh_one(&self, table: &TableName, entry: &Entry<M>) -> apiary_bucket::Result<()> {
+        let (bucket, env) = (&self.bucket, self.bucket.env());
+        let mut in_background = entry.turn.lock().await;
+        let (earlier, had_open, age) = {
+            let known = entry.known.lock();
+            let age = known.checked_at.map_or(Duration::MAX, |at| env.since(at));
+            if known.is_needless || age <= FRESH_FOR {
+                return Ok(());
+            }
+            (known.stored.clone(), known.open.is_some(), age)
         };
-        let may_lag = stored.is_large && age < USABLE_FOR;
-        let (shared, name) = (Arc::clone(&self.shared), table.clone());
-        let read = async move { drop(shared.read(&name, stored).await) };
-        match may_lag {
-            true => drop(self.in_background.lock().insert(table.clone(), env.spawn(read))),
-            false => read.await,
+        let may_lag = earlier.is_large && age < USABLE_FOR;
+        let read_open = OpenPacks::read(bucket, table);
+        // Whoever writes an index writes the open packs too, unless it is of an earlier build.
+        let (open, stored) = if age == Duration::MAX && !had_open {
+            let (open, stored) = futures::try_join!(read_open, earlier.read_again(bucket, table))?;
+            (open, Some(stored))
+        } else {
+            let open = read_open.await?;
+            let stored = match &open {
+                Some(open) if open.goes_with(&earlier) => Some(earlier.clone()),
+                None if !had_open && earlier.index.0.is_empty() => Some(earlier.clone()),
+                Some(_) if may_lag => earlier.read_start(bucket, table, NEWS_BYTES).await?.ok(),
+                None if may_lag => None,
+                _ => Some(earlier.read_again(bucket, table).await?),
+            };
+            (open, stored)
+        };
+        let mut known = entry.known.lock();
+        (known.open, known.checked_at) = (open, Some(env.now()));
+        match stored {
+            Some(stored) => (known.stored, *in_background) = (stored, None),
+            None if in_background.as_ref().is_some_and(|it| !it.is_finished()) => {}
+            None => {
+                let (bucket, table, known) = (bucket.clone(), table.clone(), entry.known.clone());
+                *in_background = Some(env.spawn(async move {
+                    if let Ok(stored) = earlier.read_again(&bucket, &table).await {
+                        let mut known = known.lock();
+                        known.stored = stored;
+                        known.put_together();
+                    }
+                }));
+            }
         }
+        known.put_together();
+        Ok(())
     }
 
-    /// The index of each of `snapshots` that is large enough to have one.
+    /// The index of each of `snapshots` that is large enough to have one, with its open packs on top.
     pub async fn of(&self, snapshots: Vec<&Snapshot>) -> Indexes<M> {
         let indexes = snapshots.into_iter().map(|snapshot| async move {
             let (table, is_needless) = (snapshot.name(), snapshot.files().len() < self.fan_in);
-            // One that was needless has not been kept fresh.
-            let known = self.shared.known.lock().get_mut(table).and_then(|known| {
-                let was_needless = std::mem::replace(&mut known.is_needless, is_needless);
-                (!was_needless).then(|| Arc::clone(&known.stored.index))
-            });
-            match known {
-                _ if is_needless => None,
-                Some(index) => Some((table.clone(), index)),
-                None => Some((table.clone(), self.shared.read(table, Stored::default()).await)),
+            let entry = self.entry(table);
+            let is_unknown = {
+                let mut known = entry.known.lock();
+                // One that was needless has not been kept fresh.
+                if std::mem::replace(&mut known.is_needless, is_needless) {
+                    known.checked_at = None;
+                }
+                known.checked_at.is_none()
+            };
+            if is_unknown {
+                self.refresh_one(table, &entry).await.ok();
             }
+            (!is_needless).then(|| (table.clone(), Arc::clone(&entry.known.lock().index)))
         });
         join_all(indexes).await.into_iter().flatten().collect()
     }
@@ -101,54 +189,42 @@ impl<M: Manifest + 'static> Packs<M> {
         snapshot: &Snapshot,
         index: &Index<M>,
     ) -> Result<Option<(Arc<Fold>, Snapshot)>> {
-        let (Shared { bucket, known }, table) = (&*self.shared, snapshot.name());
-        let kept = known.lock().get(table).and_then(|known| known.fold.clone());
+        let (bucket, table) = (&self.bucket, snapshot.name());
+        let entry = self.entry(table);
+        let kept = entry.known.lock().fold.clone();
         if let Some(fold) = kept.filter(|fold| index.agrees_with(fold))
             && let Some(folded) = snapshot.folded(&fold).await?
         {
             return Ok(Some((fold, folded)));
         }
         let Some(fold) = read_fold(bucket, table).await?.map(Arc::new) else { return Ok(None) };
-        if let Some(known) = known.lock().get_mut(table) {
-            known.fold = Some(Arc::clone(&fold));
-        }
+        entry.known.lock().fold = Some(Arc::clone(&fold));
         Ok(snapshot.folded(&fold).await?.map(|folded| (fold, folded)))
     }
 
     /// The `closed` pack with all that is below it, unless that is lost or damaged.
     pub async fn open(&self, closed: &Pack<M>) -> Result<Option<Pack<M>>> {
-        closed.open(&self.shared.bucket).await
+        closed.open(&self.bucket).await
     }
 
     /// Does without the pack whose part `key` could not be read, and has it made again.
     pub async fn discard(&self, key: &str) {
-        let Shared { bucket, known } = &*self.shared;
-        for (table, known) in known.lock().iter_mut() {
-            if key.strip_prefix(&folder(table)).is_some_and(|rest| rest.starts_with('/')) {
-                (known.stored, known.checked_at) = (Stored::default(), bucket.env().now());
+        for (table, entry) in self.tables.lock().iter() {
+            if !key.strip_prefix(&folder(table)).is_some_and(|rest| rest.starts_with('/')) {
+                continue;
             }
+            let (mut known, stem) = (entry.known.lock(), stem_of(key).unwrap_or_default());
+            // Its neighbours may well have shared its fate, so the query that has failed does without them too.
+            if known.open.iter().flat_map(OpenPacks::packs).any(|it| it.stem == stem) {
+                known.lost.insert(stem.to_owned());
+                known.index = Arc::clone(&known.stored.index);
+            } else {
+                known.index = Arc::default();
+            }
+            known.checked_at = Some(self.bucket.env().now());
         }
-        if let Err(error) = bucket.delete(&[key.to_owned()]).await {
+        if let Err(error) = self.bucket.delete(&[key.to_owned()]).await {
             tracing::debug!(%error, "cannot delete a damaged pack");
         }
-    }
-}
-
-impl<M: Manifest> Shared<M> {
-    async fn read(&self, table: &TableName, earlier: Stored<M>) -> Arc<Index<M>> {
-        let Ok(stored) = earlier.read_again(&self.bucket, table).await else {
-            return Arc::default();
-        };
-        let (index, checked_at) = (Arc::clone(&stored.index), self.bucket.env().now());
-        let mut tables = self.known.lock();
-        let fold = tables.get(table).and_then(|known| known.fold.clone());
-        let known = Known { stored, checked_at, is_needless: false, fold };
-        if tables.len() >= MOST_TABLES && !tables.contains_key(table) {
-            // A large index goes last, since it costs the most to read again.
-            let first = tables.iter().min_by_key(|(_, it)| (it.stored.is_large, it.checked_at));
-            first.map(|(name, _)| name.clone()).and_then(|name| tables.remove(&name));
-        }
-        tables.insert(table.clone(), known);
-        index
     }
 }

@@ -57,7 +57,7 @@ impl<M: Manifest> Pack<M> {
         Ok(pack.filter(|pack| pack.stem == self.stem))
     }
 
-    /// This open pack as it is in the index once its files are a group of `fold`.
+    /// This pack as it is in the index once its files are a group of `fold`.
     fn closed_in(&self, fold: &mut Fold, snapshot: &Snapshot) -> Pack<M> {
         let file = |key| &**snapshot.file(key).expect("the pack holds");
         let name = self.stem.rsplit('/').next().expect("any text has a last part");
@@ -70,9 +70,8 @@ impl<M: Manifest> Pack<M> {
 
     /// The largest packs at or below this one that could be closed, and of which most files are old.
     fn closable(&self, fold: &Fold, most_files: usize) -> Vec<&Pack<M>> {
-        let (files, is_plain) =
-            (self.file_count(), |it: &&Pack<M>| it.closed_height.is_none() && !it.is_cumulative);
-        if files > most_files || !self.with_all_below().iter().all(is_plain) {
+        let (files, is_closed) = (self.file_count(), |it: &&Pack<M>| it.closed_height.is_some());
+        if files > most_files || self.with_all_below().iter().any(is_closed) {
             return self.packs().flat_map(|it| it.closable(fold, most_files)).collect();
         }
         let is_old = 2 * self.files().filter(|key| fold.is_old(key)).count() > files;
@@ -124,11 +123,16 @@ pub(super) struct Views {
 }
 
 impl Views {
+    /// For a table that has no closed packs.
+    pub(super) fn of(whole: &Snapshot) -> Views {
+        let [whole, folded, for_making] = [whole; 3].map(Snapshot::clone);
+        Views { whole, folded, for_making, fold: Fold::default() }
+    }
+
     /// `None` unless `fold` applies to `whole`.
     async fn new(whole: &Snapshot, fold: Fold) -> Result<Option<Views>> {
         if fold.stand_ins().next().is_none() {
-            let [whole, folded, for_making] = [whole; 3].map(Snapshot::clone);
-            return Ok(Some(Views { whole, folded, for_making, fold: Fold::default() }));
+            return Ok(Some(Views::of(whole)));
         }
         let (folded, for_making) = (whole.folded(&fold).await?, whole.with_stand_ins(&fold));
         Ok(folded.map(|folded| Views { whole: whole.clone(), folded, for_making, fold }))

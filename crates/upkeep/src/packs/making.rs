@@ -15,7 +15,7 @@ use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 
 use super::stored::{Name, Stored};
-use super::{Manifest, Member, Pack, folder, part_key};
+use super::{Manifest, Member, Pack, Tier, folder, part_key};
 use crate::Merger;
 
 /// Knows what is in summaries, and how to merge them.
@@ -48,34 +48,50 @@ pub trait Maker: Send + Sync + 'static {
         usize::MAX
     }
 
-    /// Whether a `file` that is not settled may be in a cumulative pack. It must then have a [span](Maker::span).
-    fn can_accumulate(&self, _snapshot: &Snapshot, _file: &DataFile) -> bool {
+    /// Those of the `loose` files, which are in no pack of the index, that may be in [open packs](super::open). Each must have
+    /// a [span](Maker::span).
+    fn tiers<'a>(&self, _: &Snapshot, _loose: Vec<&'a DataFile>) -> Vec<(Tier, &'a DataFile)> {
+        Vec::new()
+    }
+
+    /// Whether a `pack` of the index may be in a cumulative one.
+    fn can_accumulate(&self, _: &Snapshot, _pack: &Pack<Self::Manifest>) -> bool {
         false
     }
 
-    /// Whether a cumulative pack of `members` would spare queries enough to be worth making.
-    fn is_worth_accumulating(&self, _: &Snapshot, _members: &[Member<Self::Manifest>]) -> bool {
-        false
+    /// Whether an open pack of `members` would spare queries enough to be worth making.
+    fn is_worth_making(&self, _: &Snapshot, _: &[Member<Self::Manifest>], _: PackKind) -> bool {
+        true
     }
 
-    /// Like [`Maker::merge`], for a cumulative pack.
-    async fn accumulate(
+    /// Like [`Maker::merge`], for an open pack of this `kind`.
+    async fn merge_open(
         &self,
         snapshot: &Snapshot,
-        members: &[Member<Self::Manifest>],
+        (members, _kind): (&[Member<Self::Manifest>], PackKind),
         parts: &mut PartUploader,
     ) -> Result<Self::Manifest, Self::Error> {
         self.merge(snapshot, members, parts).await
     }
 }
 
-/// Whether a pack is [cumulative](super::cumulative).
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+/// What a pack stands for. All but the plain ones are [open](super::open).
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
 pub enum PackKind {
-    /// One of a few neighbours.
+    /// A few neighbours.
+    #[default]
     Plain,
-    /// One of the whole history so far.
-    Cumulative,
+    /// The whole history, up to and including this tier.
+    Cumulative(Tier),
+    /// The files of this tier.
+    Rollups(Tier),
+}
+
+impl PackKind {
+    pub(super) fn is_plain(&self) -> bool {
+        *self == PackKind::Plain
+    }
 }
 
 /// Uploads the parts of one pack. They are garbage until the index names the pack.
@@ -136,7 +152,7 @@ impl<K: Maker> Workshop<K> {
         let mut parts = PartUploader { bucket: bucket.bulk(), stem, checksums: Vec::new() };
         let manifest = match kind {
             PackKind::Plain => self.maker.merge(snapshot, members, &mut parts).await?,
-            PackKind::Cumulative => self.maker.accumulate(snapshot, members, &mut parts).await?,
+            _ => self.maker.merge_open(snapshot, (members, kind), &mut parts).await?,
         };
         let tail_bytes = |checksum: &Option<FileChecksum>| match checksum {
             Some(FileChecksum::OfTail { bytes, .. }) => *bytes,
@@ -154,9 +170,9 @@ impl<K: Maker> Workshop<K> {
             tail_bytes: parts.checksums.iter().map(tail_bytes).collect(),
             manifest,
             span: span.expect("a pack has members"),
-            is_cumulative: kind == PackKind::Cumulative,
+            kind,
             closed_height: None,
-            members: members.to_vec(),
+            members: members.into(),
         })
     }
 }
@@ -233,7 +249,7 @@ impl<K: Maker> Job<K> {
         let Some(members) = members else { return Ok(None) };
         // Failing the task would fail the job, and lose the packs that its other tasks have made.
         let pack = self.workshop.pack_or_warn(&snapshot, &members, PackKind::Plain).await;
-        Ok(pack.map(|pack| Pack { members: Vec::new(), ..pack }))
+        Ok(pack.map(|pack| pack.with_members(Vec::new())))
     }
 }
 

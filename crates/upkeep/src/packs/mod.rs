@@ -3,7 +3,7 @@
 //! Six months of a dense table are thousands of files, and reading a summary of each would cost a
 //! cold node thousands of requests. So the node that tends a table merges the summaries of
 //! neighbouring files into a pack, and neighbouring packs into larger ones, and lists them all in an
-//! *index*.
+//! *index*. On top of those are the [open] packs, for the files that are too young for that.
 //!
 //! A pack names its files, which never change, so what it says is true for ever. A query uses it
 //! only if every one of those files is in its snapshot. Packs therefore need no place in the ledger,
@@ -14,11 +14,13 @@
 
 mod cache;
 mod closed;
-mod cumulative;
 mod making;
+mod open;
 mod packer;
 mod renewal;
+mod stacking;
 mod stored;
+mod sweep;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Debug;
@@ -32,6 +34,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::cache::Packs;
 pub use self::making::{Maker, PackKind, PartUploader};
+pub use self::open::Tier;
 pub use self::packer::{Pace, Packer};
 
 /// Says what the parts of a pack hold.
@@ -47,7 +50,7 @@ pub struct Pack<M> {
     stem: String,
     /// When it was made, by the store's clock.
     made_ms: i64,
-    /// The [edition](Maker::EDITION) of the rules by which it was made, or any open pack below it, whichever is lower.
+    /// The [edition](Maker::EDITION) of the rules by which it was made, or any pack below it that is not closed, whichever is lower.
     #[serde(default)]
     edition: u32,
     /// What [identifies](apiary_table::Checksums::identify) each part. The first release kept none.
@@ -60,14 +63,14 @@ pub struct Pack<M> {
     pub manifest: M,
     /// All the times of its rows.
     pub span: Range<i64>,
-    /// Whether it stands for [the whole history so far](cumulative), and is never part of a plain pack.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub is_cumulative: bool,
-    /// If it is [closed], the height that it has when it is open.
+    /// Whether it is [open], and for what.
+    #[serde(default, skip_serializing_if = "PackKind::is_plain")]
+    pub kind: PackKind,
+    /// If it is [closed], the height that it has with all that is below it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     closed_height: Option<usize>,
-    /// What it was made of. Those of a plain pack are in order of time.
-    pub members: Vec<Member<M>>,
+    /// What it was made of. Those of a plain pack are in order of time. An index shares them with the next.
+    pub members: Arc<[Member<M>]>,
 }
 
 /// One of the things that a pack is made of.
@@ -81,6 +84,10 @@ pub enum Member<M> {
 }
 
 impl<M> Member<M> {
+    fn as_pack(&self) -> Option<&Pack<M>> {
+        if let Member::Pack(pack) = self { Some(pack) } else { None }
+    }
+
     fn files(&self) -> Box<dyn Iterator<Item = &str> + '_> {
         match self {
             Member::File(key) => Box::new(std::iter::once(key.as_str())),
@@ -108,7 +115,9 @@ impl<M: Clone> Pack<M> {
         vec![Member::Pack(self.with_members(members))]
     }
 
-    fn with_members(&self, members: Vec<Member<M>>) -> Pack<M> {
+    /// This pack, as if it had been made of `members`.
+    #[must_use]
+    pub fn with_members(&self, members: Vec<Member<M>>) -> Pack<M> {
         Pack {
             stem: self.stem.clone(),
             made_ms: self.made_ms,
@@ -117,14 +126,19 @@ impl<M: Clone> Pack<M> {
             tail_bytes: self.tail_bytes.clone(),
             manifest: self.manifest.clone(),
             span: self.span.clone(),
-            is_cumulative: self.is_cumulative,
+            kind: self.kind,
             closed_height: self.closed_height,
-            members,
+            members: members.into(),
         }
     }
 }
 
 impl<M> Pack<M> {
+    /// Whether it is [open], and so will soon be made again.
+    pub fn is_open(&self) -> bool {
+        !self.kind.is_plain()
+    }
+
     /// Where one of its parts is in the bucket.
     pub fn key(&self, part: usize) -> String {
         part_key(&self.stem, part)
@@ -229,18 +243,17 @@ mod tests {
 
     fn pack(stem: &str, members: Vec<Member<()>>) -> Pack<()> {
         let (stem, checksums, tail_bytes) = (format!("packs/t/{stem}"), vec![], vec![]);
-        let (made_ms, is_cumulative) = (0, false);
         Pack {
             stem,
-            made_ms,
+            made_ms: 0,
             edition: 0,
             checksums,
             tail_bytes,
             manifest: (),
             span: 0..1,
-            is_cumulative,
+            kind: PackKind::Plain,
             closed_height: None,
-            members,
+            members: members.into(),
         }
     }
 

@@ -1,6 +1,7 @@
 //! Deciding which packs to make, and deleting those that no longer hold, as a task of upkeep.
 //!
 //! Each round makes packs of one height, the lowest that has any due. A backlog is shared with the swarm.
+//! It then sees to the [open packs](super::open). While a table has those, rounds in between do only that.
 //! Two nodes that do this at once overwrite each other's index. The loser's packs are then garbage.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -14,16 +15,21 @@ use apiary_table::{DataFile, Snapshot, TableName, Tables};
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 
-use super::closed::{self, Closer, Views};
-use super::cumulative::{self, Tiers};
+use super::cache::FRESH_FOR;
+use super::closed::{Closer, Views};
 use super::making::{Backlog, Maker, PackKind, UpkeepRunner, Workshop};
+use super::open::OpenPacks;
 use super::renewal::{Renewer, Rests};
+use super::stacking::{self, Stacking};
 use super::stored::Stored;
-use super::{Index, Manifest, Member, Pack, folder, index_key};
+use super::sweep::{Sweeper, Swept};
+use super::{Index, Manifest, Member, Pack, index_key};
 use crate::crew::Crew;
 use crate::{Compactor, Merger, Round, UpkeepTask};
 
 const RETRY: Duration = Duration::from_secs(60);
+/// Until a new file is in an open pack, every look-up reads it.
+const BETWEEN_OPEN_ROUNDS: Duration = Duration::from_secs(1);
 /// How many graces lie between the sweeps of a table to which nothing happens.
 const GRACES_PER_IDLE_SWEEP: u32 = 12;
 /// A node that works alone writes the index after this many, so that it loses little if it dies.
@@ -53,19 +59,22 @@ pub struct Packer<K: Maker> {
     /// `None` if this node works alone, and knows nothing of compaction.
     compaction: Option<(Crew, Merger)>,
     pace: Pace,
-    swept: Mutex<BTreeMap<TableName, LastSweep>>,
+    sweeper: Sweeper,
     closer: Closer,
     renewer: Renewer,
-    /// From making cumulative packs.
-    rests: Rests,
+    /// From making open packs.
+    rests: Rests<(TableName, PackKind)>,
     large_indexes: Mutex<BTreeMap<TableName, KeptIndex<K::Manifest>>>,
+    desks: Mutex<BTreeMap<TableName, Desk<K::Manifest>>>,
 }
 
-#[derive(Debug, Clone, Copy)]
-struct LastSweep {
-    at: Moment,
-    /// Whether the table had no part of a pack then, and has had no pack made or tried since.
-    is_still_bare: bool,
+/// What the last round left in the bucket, for the rounds that see only to open packs.
+#[derive(Debug)]
+struct Desk<M> {
+    index: Stored<M>,
+    open: Option<OpenPacks<M>>,
+    /// When the next full round is due.
+    until: Moment,
 }
 
 #[derive(Debug, Clone)]
@@ -85,51 +94,34 @@ impl<K: Maker> UpkeepTask for Packer<K> {
                 Err(apiary_table::Error::NotFound(_)) => None,
                 snapshot => Some(snapshot?),
             };
-            let (bucket, before) = (&self.workshop.bucket, self.index(table).await?);
-            let swept = self.sweep_if_due(table, &before).await?;
-            let (mut after, mut again) = (Index::default(), None);
-            if let Some(snapshot) = &snapshot {
-                // Thousands of tables may be waiting for their index, and should take little memory meanwhile.
-                (after, again) = Box::pin(self.update(snapshot, &before, &swept)).await?;
+            let now = self.workshop.bucket.env().now();
+            self.desks.lock().retain(|_, desk| now < desk.until);
+            let desk = self.desks.lock().remove(table);
+            // Thousands of tables may be waiting for their index, and should take little memory meanwhile.
+            match snapshot.as_ref().zip(desk) {
+                Some((snapshot, desk)) if stacking::holds_for(&desk.index, snapshot) => {
+                    Box::pin(self.open_round(snapshot, desk)).await
+                }
+                _ => self.full_round(table, snapshot).await,
             }
-            if (!before.0.is_empty() || !after.0.is_empty() || again == Some(RETRY))
-                && let Some(last) = self.swept.lock().get_mut(table)
-            {
-                last.is_still_bare = false;
-            }
-            match &after {
-                after if *after == *before => {}
-                Index(none) if none.is_empty() => bucket.delete(&[index_key(table)]).await?,
-                after => bucket.put(&index_key(table), after.encode()).await?,
-            }
-            let Pace { rest, grace, .. } = self.pace;
-            // Even a table without packs is swept now and then, since a part or an index may land late.
-            let is_tidy = !swept.may_have_left_garbage && after == *before;
-            Ok(Round {
-                if_changed: again.unwrap_or(2 * rest),
-                at_latest: again.or((!is_tidy).then_some(grace)),
-                routine: Some(grace * GRACES_PER_IDLE_SWEEP),
-            })
         })
     }
-}
-
-#[derive(Default)]
-struct Swept {
-    /// Parts that the index names, and that are gone.
-    missing: BTreeSet<String>,
-    /// Whether a closed pack cannot be opened.
-    has_lost_members: bool,
-    may_have_left_garbage: bool,
 }
 
 impl<K: Maker> Packer<K> {
     /// Has `maker` make the packs.
     pub fn new(tables: Tables, bucket: Bucket, maker: K, pace: Pace) -> Self {
-        let workshop = Arc::new(Workshop { tables, bucket, maker });
-        let (swept, renewer, rests, large_indexes) = Default::default();
-        let closer = Closer::new(workshop.bucket.clone(), workshop.maker.recent_files());
-        Packer { closer, workshop, compaction: None, pace, swept, renewer, rests, large_indexes }
+        Packer {
+            closer: Closer::new(bucket.clone(), maker.recent_files()),
+            sweeper: Sweeper::new(bucket.clone(), pace.grace),
+            workshop: Arc::new(Workshop { tables, bucket, maker }),
+            compaction: None,
+            pace,
+            renewer: Renewer::default(),
+            rests: Rests::default(),
+            large_indexes: Mutex::default(),
+            desks: Mutex::default(),
+        }
     }
 
     /// What runs this node's share of all jobs of upkeep, whether they make packs or are for `merger`.
@@ -146,26 +138,127 @@ impl<K: Maker> Packer<K> {
 
     /// How many packs could be made of `snapshot` now, or 1 if all have to wait. Those may call for others.
     pub async fn pending(&self, snapshot: &Snapshot) -> apiary_table::Result<usize> {
-        if self.workshop.maker.settled_files(snapshot).len() < 2 {
+        let Workshop { bucket, maker, .. } = &*self.workshop;
+        let all = snapshot.files().map(|it| &**it);
+        if maker.settled_files(snapshot).len() < 2 && maker.tiers(snapshot, all.collect()).len() < 2
+        {
             return Ok(0);
         }
-        let index = self.index(snapshot.name()).await?;
-        let Some(views) = self.closer.views(snapshot, &index).await? else { return Ok(1) };
-        let (snapshot, files) = (&views.folded, self.workshop.maker.settled_files(&views.folded));
-        let (packs, cumulative) = cumulative::set_apart(index.sound(snapshot, &BTreeSet::new()));
+        let table = snapshot.name();
+        let (stored, open) = futures::try_join!(self.index(table), OpenPacks::read(bucket, table))?;
+        let Some(views) = self.closer.views(snapshot, &stored.index).await? else { return Ok(1) };
+        let (snapshot, files) = (&views.folded, maker.settled_files(&views.folded));
+        let missing = BTreeSet::new();
+        let packs = stored.index.sound(snapshot, &missing);
         let outdated: usize = packs.iter().map(|it| it.outdated(K::EDITION).len()).sum();
-        let row = self.lined_up(snapshot, &files, packs);
-        let (due, mut is_waiting) = self.due(&views, &row).await;
-        let maker = &self.workshop.maker;
-        let mut tiers = Tiers::new(maker, snapshot, row, cumulative);
-        while !is_waiting && let Some(members) = tiers.next() {
-            is_waiting = maker.is_worth_accumulating(snapshot, members);
+        let index = Stored::new(Index(packs.clone()), 0);
+        let (due, mut is_waiting) = self.due(&views, &self.lined_up(snapshot, &files, packs)).await;
+        if !is_waiting {
+            let stacking = self.stacking(&views, &index, (open.as_ref(), &missing));
+            is_waiting = stacking.run(false).await.1.is_some();
         }
         Ok(due.len().max(is_waiting.into()) + outdated)
     }
 
+    async fn full_round(
+        &self,
+        table: &TableName,
+        snapshot: Option<Snapshot>,
+    ) -> apiary_table::Result<Round> {
+        let (bucket, before) = (&self.workshop.bucket, self.index(table).await?);
+        let swept = self.sweeper.sweep_if_due(table, &before.index, &self.closer).await?;
+        let (mut after, mut again) = (Index::default(), None);
+        if let Some(snapshot) = &snapshot {
+            (after, again) = Box::pin(self.update(snapshot, &before.index, &swept)).await?;
+        }
+        if !before.index.0.is_empty() || !after.0.is_empty() || again == Some(RETRY) {
+            self.sweeper.note_use(table);
+        }
+        let has_changed = after != *before.index;
+        let index = match after {
+            _ if !has_changed => before,
+            Index(none) if none.is_empty() => {
+                bucket.delete(&[index_key(table)]).await?;
+                Stored::default()
+            }
+            after => {
+                let object = after.encode();
+                bucket.put(&index_key(table), object.clone()).await?;
+                Stored::new(after, object.len() as u64)
+            }
+        };
+        let (mut open, mut wait) = (None, None);
+        if let Some(snapshot) = &snapshot
+            && let Some(views) = self.closer.views(snapshot, &index.index).await?
+        {
+            // In a load, more plain packs are about to be made.
+            let stacking = self.stacking(&views, &index, (swept.open.as_ref(), &swept.missing));
+            (open, wait) = Box::pin(stacking.run(again != Some(Duration::ZERO))).await;
+        }
+        self.publish(table, [swept.open.as_ref(), open.as_ref()], wait).await?;
+
+        let Pace { rest, grace, .. } = self.pace;
+        // Even a table without packs is swept now and then, since a part or an index may land late.
+        let is_tidy = !swept.may_have_left_garbage && !has_changed && open == swept.open;
+        let mut if_changed = again.unwrap_or(2 * rest);
+        // The views of a table that has closed packs take too long to make every second.
+        if open.iter().any(|it| it.packs().next().is_some())
+            && index.index.closed().next().is_none()
+        {
+            let until = bucket.env().now() + if_changed.min(2 * rest);
+            self.desks.lock().insert(table.clone(), Desk { index, open, until });
+            if_changed = if_changed.min(BETWEEN_OPEN_ROUNDS);
+        }
+        let at_latest = [again, wait, (!is_tidy && again.is_none()).then_some(grace)];
+        let at_latest = at_latest.into_iter().flatten().min();
+        Ok(Round { if_changed, at_latest, routine: Some(grace * GRACES_PER_IDLE_SWEEP) })
+    }
+
+    async fn open_round(
+        &self,
+        snapshot: &Snapshot,
+        desk: Desk<K::Manifest>,
+    ) -> apiary_table::Result<Round> {
+        let (table, views, missing) = (snapshot.name(), Views::of(snapshot), BTreeSet::new());
+        let stacking = self.stacking(&views, &desk.index, (desk.open.as_ref(), &missing));
+        let (open, wait) = stacking.run(true).await;
+        self.publish(table, [desk.open.as_ref(), open.as_ref()], wait).await?;
+        let now = self.workshop.bucket.env().now();
+        let at_latest = wait.into_iter().chain([desk.until.max(now) - now]).min();
+        self.desks.lock().insert(table.clone(), Desk { open, ..desk });
+        Ok(Round { if_changed: BETWEEN_OPEN_ROUNDS, at_latest, routine: None })
+    }
+
+    fn stacking<'a>(
+        &'a self,
+        views: &'a Views,
+        index: &'a Stored<K::Manifest>,
+        (before, missing): (Option<&'a OpenPacks<K::Manifest>>, &'a BTreeSet<String>),
+    ) -> Stacking<'a, K> {
+        let (workshop, merger) = (&*self.workshop, self.compaction.as_ref().map(|it| &it.1));
+        Stacking { workshop, merger, rests: &self.rests, views, index, before, missing }
+    }
+
+    /// Writes the open packs that `table` has `after` a round, which may have left others to `wait`.
+    async fn publish(
+        &self,
+        table: &TableName,
+        [before, after]: [Option<&OpenPacks<K::Manifest>>; 2],
+        wait: Option<Duration>,
+    ) -> apiary_bucket::Result<()> {
+        if after.is_some() || wait.is_some() {
+            self.sweeper.note_use(table);
+        }
+        let is_kept =
+            |stem: &String| after.iter().flat_map(|it| it.packs()).any(|it| it.stem == *stem);
+        for pack in before.iter().flat_map(|it| it.packs()).filter(|it| !is_kept(&it.stem)) {
+            self.sweeper.spare(&pack.stem, FRESH_FOR);
+        }
+        OpenPacks::write(&self.workshop.bucket, table, [before, after]).await
+    }
+
     /// The index of `table`. A large one is read whole only now and then, so that damage to it is noticed.
-    async fn index(&self, table: &TableName) -> apiary_bucket::Result<Arc<Index<K::Manifest>>> {
+    async fn index(&self, table: &TableName) -> apiary_bucket::Result<Stored<K::Manifest>> {
         let (bucket, env) = (&self.workshop.bucket, self.workshop.bucket.env());
         let kept_for = self.pace.grace * GRACES_PER_IDLE_SWEEP;
         self.large_indexes.lock().retain(|_, it| env.since(it.read_whole_at) < kept_for);
@@ -173,14 +266,12 @@ impl<K: Maker> Packer<K> {
         let KeptIndex { stored, read_whole_at } =
             kept.unwrap_or(KeptIndex { stored: Stored::default(), read_whole_at: env.now() });
         let stored = stored.read_again(bucket, table).await?;
-        let index = Arc::clone(&stored.index);
+        let kept = KeptIndex { stored: stored.clone(), read_whole_at };
         match stored.is_large {
-            true => {
-                self.large_indexes.lock().insert(table.clone(), KeptIndex { stored, read_whole_at })
-            }
+            true => self.large_indexes.lock().insert(table.clone(), kept),
             false => self.large_indexes.lock().remove(table),
         };
-        Ok(index)
+        Ok(stored)
     }
 
     fn age(&self, time_ms: i64) -> Duration {
@@ -194,7 +285,7 @@ impl<K: Maker> Packer<K> {
         &self,
         snapshot: &Snapshot,
         index: &Index<K::Manifest>,
-        swept: &Swept,
+        swept: &Swept<K::Manifest>,
     ) -> apiary_table::Result<(Index<K::Manifest>, Option<Duration>)> {
         let is_intact = swept.missing.is_empty() && !swept.has_lost_members;
         let (views, reopened) = match self.closer.views(snapshot, index).await? {
@@ -220,7 +311,6 @@ impl<K: Maker> Packer<K> {
     ) -> (Index<K::Manifest>, Option<Duration>) {
         let snapshot = &views.folded;
         let files = self.workshop.maker.settled_files(snapshot);
-        let (packs, cumulative) = cumulative::set_apart(packs);
         let mut row = self.lined_up(snapshot, &files, packs);
         let (due, is_waiting) = self.due(views, &row).await;
         let made = self.make(&views.for_making, &row, &due).await;
@@ -241,46 +331,15 @@ impl<K: Maker> Packer<K> {
             }
         }
         let renewal = match is_idle {
-            true => self.renewer.renew(&self.workshop, &views.for_making, &mut row).await,
+            true => {
+                self.renewer
+                    .renew((&self.workshop, &self.sweeper), &views.for_making, &mut row)
+                    .await
+            }
             false => None,
         };
-        // More plain packs are about to be made, as in a load, unless this was the last of them.
-        let may_make = self.groups_by_height(&row).iter().all(Vec::is_empty);
-        let mut tiers = Tiers::new(&self.workshop.maker, snapshot, row, cumulative);
-        let wait = self.accumulate(&views.for_making, &mut tiers, may_make).await;
-        let packs = tiers.into_members().filter_map(|member| match member {
-            Member::Pack(pack) => Some(pack),
-            Member::File(_) => None,
-        });
-        (Index(packs.collect()), again.or(wait).into_iter().chain(renewal).min())
-    }
-
-    /// Goes through `tiers` and, if it `may_make` any, makes the packs that are due. Says when to come back for any
-    /// that have had to wait.
-    async fn accumulate(
-        &self,
-        snapshot: &Snapshot,
-        tiers: &mut Tiers<K::Manifest>,
-        may_make: bool,
-    ) -> Option<Duration> {
-        let Workshop { bucket, maker, .. } = &*self.workshop;
-        let (began, table) = (bucket.env().now(), snapshot.name());
-        let (resting_for, mut wait) = (self.rests.left(bucket.env(), table), None);
-        while let Some(members) = tiers.next() {
-            if !may_make || wait.is_some() || !maker.is_worth_accumulating(snapshot, members) {
-                continue;
-            }
-            if resting_for.is_some() {
-                wait = resting_for;
-                continue;
-            }
-            match self.workshop.pack_or_warn(snapshot, members, PackKind::Cumulative).await {
-                Some(pack) => tiers.replace(pack),
-                None => wait = Some(RETRY),
-            }
-            self.rests.begin(bucket.env(), (table, began), wait.is_some());
-        }
-        wait
+        let packs = row.iter().filter_map(Member::as_pack).cloned();
+        (Index(packs.collect()), again.into_iter().chain(renewal).min())
     }
 
     /// The stretches of `row` to pack now, and whether others wait for a file that is new or will be replaced.
@@ -341,43 +400,6 @@ impl<K: Maker> Packer<K> {
                 vec![None]
             },
         )
-    }
-
-    /// Deletes what `index` does not name. A query that was about to read it starts again.
-    async fn sweep_if_due(
-        &self,
-        table: &TableName,
-        index: &Index<K::Manifest>,
-    ) -> apiary_table::Result<Swept> {
-        let (bucket, env) = (&self.workshop.bucket, self.workshop.bucket.env());
-        let last = self.swept.lock().get(table).copied();
-        if let Some(last) = last.filter(|last| env.since(last.at) < self.pace.grace) {
-            return Ok(Swept { may_have_left_garbage: !last.is_still_bare, ..Swept::default() });
-        }
-        let listed = bucket.list(&folder(table)).await?.into_iter();
-        let mut listed: BTreeMap<_, _> = listed.map(|it| (it.key, it.last_modified)).collect();
-        listed.retain(|key, _| super::is_pack_key(key) || closed::is_own_key(table, key));
-        let is_still_bare = listed.is_empty();
-        let mut missing = BTreeSet::new();
-        let mut keep = |key: String, made_ms: i64| {
-            if listed.remove(&key).is_none() && self.age(made_ms) > self.pace.grace {
-                missing.insert(key);
-            }
-        };
-        index.all().for_each(|pack| pack.keys().for_each(|key| keep(key, pack.made_ms)));
-        let has_lost_members = !self.closer.for_each_key(table, index, keep).await?;
-        let still_read = self.renewer.still_read(env, self.pace.grace);
-        let old = listed.extract_if(.., |key, written| {
-            self.age(written.timestamp_millis()) > self.pace.grace
-                && !super::stem_of(key).is_some_and(|stem| still_read.contains(stem))
-        });
-        let garbage: Vec<_> = old.map(|(key, _)| key).collect();
-        if !garbage.is_empty() {
-            bucket.delete(&garbage).await?;
-        }
-        self.swept.lock().retain(|_, last| env.since(last.at) < self.pace.grace);
-        self.swept.lock().insert(table.clone(), LastSweep { at: env.now(), is_still_bare });
-        Ok(Swept { missing, has_lost_members, may_have_left_garbage: !listed.is_empty() })
     }
 
     /// `packs`, and the `files` that are in none of them, in order of time. A pack that no longer
@@ -448,10 +470,7 @@ impl<M: Manifest> Pack<M> {
     }
 
     pub(super) fn packs(&self) -> impl Iterator<Item = &Self> {
-        self.members.iter().filter_map(|member| match member {
-            Member::Pack(pack) => Some(pack),
-            Member::File(_) => None,
-        })
+        self.members.iter().filter_map(Member::as_pack)
     }
 
     pub(super) fn with_all_below(&self) -> Vec<&Self> {

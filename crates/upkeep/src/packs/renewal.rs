@@ -4,7 +4,7 @@
 //! the time, since its shed's writers share its uplink. No data file is touched, and a pack serves until the index has
 //! the new one in its place.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use apiary_bucket::{Env, Moment};
@@ -13,50 +13,55 @@ use parking_lot::Mutex;
 
 use super::cache::USABLE_FOR;
 use super::making::{Maker, PackKind, Workshop};
+use super::sweep::Sweeper;
 use super::{Manifest, Member, Pack};
 
-/// When a node may go on with work that can wait, for each table.
-#[derive(Debug, Default)]
-pub(super) struct Rests(Mutex<BTreeMap<TableName, Moment>>);
+/// A rest is this many times as long as the work before it.
+const REST_PER_WORK: u32 = 4;
+const REST_AFTER_FAILURE: Duration = Duration::from_secs(60);
 
-impl Rests {
-    /// A rest is this many times as long as the work before it.
-    const PER_WORK: u32 = 4;
-    const AFTER_FAILURE: Duration = Duration::from_secs(60);
+/// When a node may go on with each kind of work that can wait.
+#[derive(Debug)]
+pub(super) struct Rests<W>(Mutex<BTreeMap<W, Moment>>);
 
-    /// What is left of the rest from `table`, if one is under way.
-    pub(super) fn left(&self, env: &Env, table: &TableName) -> Option<Duration> {
+impl<W> Default for Rests<W> {
+    fn default() -> Self {
+        Rests(Mutex::default())
+    }
+}
+
+impl<W: Ord> Rests<W> {
+    /// What is left of the rest from `work`, if one is under way.
+    pub(super) fn left(&self, env: &Env, work: &W) -> Option<Duration> {
         let (mut until, now) = (self.0.lock(), env.now());
         until.retain(|_, until| *until > now);
-        until.get(table).map(|&until| until - now)
+        until.get(work).map(|&until| until - now)
     }
 
-    /// Begins the rest from work on `table` that `began` then, and says how long it is.
+    /// Begins the rest from `work` that `began` then, and says how long it is.
     pub(super) fn begin(
         &self,
         env: &Env,
-        (table, began): (&TableName, Moment),
+        (work, began): (W, Moment),
         has_failed: bool,
     ) -> Duration {
-        let least = if has_failed { Rests::AFTER_FAILURE } else { Duration::ZERO };
-        let rest = least.max(env.since(began) * Rests::PER_WORK);
-        self.0.lock().insert(table.clone(), env.now() + rest);
+        let least = if has_failed { REST_AFTER_FAILURE } else { Duration::ZERO };
+        let rest = least.max(env.since(began) * REST_PER_WORK);
+        self.0.lock().insert(work, env.now() + rest);
         rest
     }
 }
 
 #[derive(Debug, Default)]
 pub(super) struct Renewer {
-    rests: Rests,
-    /// The stem of each pack that has been replaced, and when. It still holds, so a node whose index is old may yet read it.
-    replaced: Mutex<BTreeMap<String, Moment>>,
+    rests: Rests<TableName>,
 }
 
 impl Renewer {
     /// Makes the next outdated pack of `row` again, unless it is resting. Says when to come back, if there was any.
     pub(super) async fn renew<K: Maker>(
         &self,
-        workshop: &Workshop<K>,
+        (workshop, sweeper): (&Workshop<K>, &Sweeper),
         snapshot: &Snapshot,
         row: &mut [Member<K::Manifest>],
     ) -> Option<Duration> {
@@ -73,23 +78,17 @@ impl Renewer {
         let new = workshop.pack_or_warn(snapshot, &old.members, PackKind::Plain).await;
         if let Some(new) = &new {
             *top = top.replacing(&BTreeMap::from([(old.stem.as_str(), new)]));
-            self.replaced.lock().insert(old.stem, env.now());
+            // It still holds, so a node whose index is old may yet read it.
+            sweeper.spare(&old.stem, USABLE_FOR);
         }
-        Some(self.rests.begin(env, (table, began), new.is_none()))
-    }
-
-    /// The stems of the packs that must stay for now, although the index no longer names them.
-    pub(super) fn still_read(&self, env: &Env, grace: Duration) -> BTreeSet<String> {
-        let mut replaced = self.replaced.lock();
-        replaced.retain(|_, at| env.since(*at) < USABLE_FOR + grace);
-        replaced.keys().cloned().collect()
+        Some(self.rests.begin(env, (table.clone(), began), new.is_none()))
     }
 }
 
 impl<M: Manifest> Pack<M> {
-    /// What is below a closed pack is not at hand, and a cumulative one is soon replaced anyway.
+    /// What is below a closed pack is not at hand, and an open one is soon replaced anyway.
     pub(super) fn can_be_renewed(&self) -> bool {
-        self.closed_height.is_none() && !self.is_cumulative
+        self.closed_height.is_none() && !self.is_open()
     }
 
     /// The packs at or below this one that are from before `edition`. Each comes before its members, which are in order of time.

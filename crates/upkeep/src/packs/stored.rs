@@ -10,6 +10,7 @@
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
+use std::hash::BuildHasher;
 use std::io::Read;
 use std::sync::Arc;
 
@@ -27,13 +28,15 @@ const SMALL_BYTES: u64 = 32 << 10;
 const FIRST_BYTES: u64 = 4 << 10;
 /// Each further attempt reads this many times as much.
 const GROWTH: u64 = 16;
+/// What is read of one that is known to have changed. That has the newest pack of each height.
+pub(super) const NEWS_BYTES: u64 = FIRST_BYTES * GROWTH;
 /// Frames double in size up to this many packs.
 const MOST_PACKS_IN_A_FRAME: usize = 256;
 const MOST_FRAME_BYTES: u64 = 64 << 20;
 const ZSTD_LEVEL: i32 = 6;
 
 /// Stands for a member, whose description may take megabytes.
-#[derive(Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub(super) enum Name {
     File(String),
@@ -49,34 +52,66 @@ impl Name {
     }
 }
 
-/// The stems of the packs that are part of no other, and the [nesting](Index::nesting) of all.
+/// The stems of the packs that are part of no other, and the [nesting](Stored::nesting) of all.
 type Head = (Vec<String>, String);
 
 /// A pack without its members, and their names.
-type Record<M> = (Pack<M>, Vec<Name>);
+pub(super) type Record<M> = (Pack<M>, Vec<Name>);
+
+impl<M: Clone> Pack<M> {
+    pub(super) fn record(&self) -> Record<M> {
+        (self.with_members(Vec::new()), self.members.iter().map(Name::of).collect())
+    }
+}
 
 /// An index as it was found in the bucket.
 #[derive(Debug, Clone)]
 pub(super) struct Stored<M> {
     pub(super) index: Arc<Index<M>>,
     pub(super) is_large: bool,
+    /// A hash of which packs it has, and of what each has as its members.
+    pub(super) nesting: String,
+    /// A hash of the key of each of its files, in order.
+    files: Arc<[u64]>,
 }
 
-impl<M> Default for Stored<M> {
+impl<M: Manifest> Default for Stored<M> {
     fn default() -> Self {
-        Stored { index: Arc::default(), is_large: false }
+        Stored::new(Index::default(), 0)
+    }
+}
+
+fn hash_of(key: &str) -> u64 {
+    foldhash::quality::FixedState::default().hash_one(key)
+}
+
+impl<M> Stored<M> {
+    /// Whether the file with this `key` is in one of its packs. A file that is taken to be, by chance, is only left out of open packs.
+    pub(super) fn has_file(&self, key: &str) -> bool {
+        self.files.binary_search(&hash_of(key)).is_ok()
+    }
+
+    pub(super) fn file_count(&self) -> usize {
+        self.files.len()
     }
 }
 
 impl<M: Manifest> Stored<M> {
+    /// `index`, whose object has `size_bytes`.
+    pub(super) fn new(index: Index<M>, size_bytes: u64) -> Self {
+        let mut files = Vec::from_iter(index.0.iter().flat_map(Pack::files).map(hash_of));
+        files.sort_unstable();
+        let (nesting, is_large) = (index.nesting(), size_bytes > SMALL_BYTES);
+        Stored { index: Arc::new(index), is_large, nesting, files: files.into() }
+    }
+
     /// Reads all of the index of `table`. One that is missing or damaged is empty.
     pub(super) async fn read(bucket: &Bucket, table: &TableName) -> apiary_bucket::Result<Self> {
         // The first reply may have been garbled on its way.
         for _ in 0..2 {
             let Some(object) = bucket.get(&index_key(table)).await? else { break };
             if let Some(index) = Index::decode(&object.bytes) {
-                let is_large = object.size_bytes > SMALL_BYTES;
-                return Ok(Stored { index: Arc::new(index), is_large });
+                return Ok(Stored::new(index, object.size_bytes));
             }
         }
         Ok(Stored::default())
@@ -89,22 +124,32 @@ impl<M: Manifest> Stored<M> {
         table: &TableName,
     ) -> apiary_bucket::Result<Self> {
         let mut next_bytes = self.is_large.then_some(FIRST_BYTES);
+        // Each attempt begins at the start, since the object may have been replaced meanwhile.
         while let Some(bytes) = next_bytes {
-            // Each attempt begins at the start, since the object may have been replaced meanwhile.
-            let Some(start) = bucket.get_range(&index_key(table), 0..bytes).await? else {
-                return Ok(Stored::default());
-            };
-            let head = next_frame::<Head>(&mut &start.bytes[..]);
-            if head.is_some_and(|(_, nesting)| nesting == self.index.nesting()) {
-                return Ok(self.clone());
+            match self.read_start(bucket, table, bytes).await? {
+                Ok(stored) => return Ok(stored),
+                Err(size_bytes) => next_bytes = Some(bytes * GROWTH).filter(|&it| it < size_bytes),
             }
-            if let Some(index) = self.index.updated_by(&start.bytes) {
-                let is_large = start.size_bytes > SMALL_BYTES;
-                return Ok(Stored { index: Arc::new(index), is_large });
-            }
-            next_bytes = Some(bytes * GROWTH).filter(|&it| it < start.size_bytes);
         }
         Stored::read(bucket, table).await
+    }
+
+    /// The present index of `table` if its first `bytes` have all that this one lacks, and otherwise its size.
+    pub(super) async fn read_start(
+        &self,
+        bucket: &Bucket,
+        table: &TableName,
+        bytes: u64,
+    ) -> apiary_bucket::Result<Result<Self, u64>> {
+        let Some(start) = bucket.get_range(&index_key(table), 0..bytes).await? else {
+            return Ok(Ok(Stored::default()));
+        };
+        let head = next_frame::<Head>(&mut &start.bytes[..]);
+        if head.is_some_and(|(_, nesting)| nesting == self.nesting) {
+            return Ok(Ok(self.clone()));
+        }
+        let index = self.index.updated_by(&start.bytes).ok_or(start.size_bytes);
+        Ok(index.map(|index| Stored::new(index, start.size_bytes)))
     }
 }
 
@@ -117,14 +162,11 @@ impl<M: Manifest> Index<M> {
         // A pack that has a new member comes with it, since a node must learn of both.
         let newest = |pack: &Pack<M>| pack.with_all_below().iter().map(|it| it.made_ms).max();
         packs.sort_by_cached_key(|pack| Reverse(newest(pack)));
-        let record = |pack: &&Pack<M>| -> Record<M> {
-            (pack.with_members(Vec::new()), pack.members.iter().map(Name::of).collect())
-        };
         let (mut rest, mut count) = (&packs[..], 1);
         while !rest.is_empty() {
             let packs;
             (packs, rest) = rest.split_at(count.min(rest.len()));
-            object.extend(frame(&Vec::from_iter(packs.iter().map(record))));
+            object.extend(frame(&Vec::from_iter(packs.iter().map(|it| it.record()))));
             count = MOST_PACKS_IN_A_FRAME.min(2 * count);
         }
         object.into()
@@ -161,7 +203,6 @@ impl<M: Manifest> Index<M> {
         (index.has_each_file_once() && index.nesting() == nesting).then_some(index)
     }
 
-    /// A hash of which packs there are, and of what each has as its members.
     fn nesting(&self) -> String {
         let mut hasher = blake3::Hasher::new();
         for pack in self.all() {

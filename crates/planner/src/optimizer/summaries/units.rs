@@ -8,6 +8,7 @@ use std::ops::Range;
 
 use apiary_exec::scan::Stretches;
 use apiary_table::{DataFile, Outline};
+use apiary_upkeep::packs::PackKind;
 use arrow::array::BooleanBufferBuilder;
 use arrow::buffer::BooleanBuffer;
 
@@ -108,7 +109,7 @@ impl<'a> Units<'a> {
         }
         // Showing that a cumulative pack holds takes the entries of all its files, and a query of recent times has
         // not fetched the old ones.
-        let has_enough = match pack.is_cumulative {
+        let has_enough = match matches!(pack.kind, PackKind::Cumulative(_)) {
             true if snapshot.has_old_files() => 2 * files > branch.places.len(),
             true => files > 1,
             false => true,
@@ -122,7 +123,7 @@ impl<'a> Units<'a> {
 
     fn add_members(&self, pack: &'a Pack, branch: &'a Branch, units: &mut Vec<Unit<'a>>) {
         let (mut place, mut below) = (branch.places.start, branch.below.iter());
-        for member in &pack.members {
+        for member in pack.members.iter() {
             match member {
                 Member::File(_) => {
                     units.extend(self.packed[place].map(|(file, it)| Unit::File(file, it)));

@@ -202,7 +202,7 @@ impl Candidate {
         self.sources.iter().chain(&self.files).map(|it| it.rows).sum()
     }
 
-    fn source_bytes(&self) -> u64 {
+    pub(super) fn source_bytes(&self) -> u64 {
         self.sources.iter().map(|it| it.size_bytes).sum()
     }
 

@@ -23,7 +23,7 @@ use serde::{Deserialize, Serialize};
 use super::candidates::{Candidate, Kind};
 use super::from_rows::{self, ROWS_PER_CELL};
 use super::mergers::Merger;
-use super::{cumulative, shards};
+use super::{open, shards};
 use crate::summary::bands::Bands;
 use crate::summary::build::{Outliers, PartWriter};
 use crate::summary::file_set::scan_of;
@@ -51,7 +51,7 @@ pub struct MergePlan {
     /// The time of the cells that are for its whole span.
     first_day: i64,
     candidates: Vec<Candidate>,
-    kind: PackKind,
+    is_cumulative: bool,
 }
 
 /// How far the making of a pack has come.
@@ -98,7 +98,8 @@ impl MergePlan {
         }));
         let mut apart = BTreeSet::from_iter(manifests().flat_map(|it| &it.nulls_apart));
         apart.retain(|column| {
-            !manifest.unmeasured.contains(column)
+            !open::has_only_latest_rows(kind)
+                && !manifest.unmeasured.contains(column)
                 && members.iter().all(|it| it.has_nulls_apart(snapshot, column))
         });
         manifest.nulls_apart = apart.into_iter().take(room).cloned().collect();
@@ -113,17 +114,19 @@ impl MergePlan {
             first_day: Granularity::DAY.start_of(start),
             candidates: match kind {
                 PackKind::Plain => Candidate::all(members, &manifest, snapshot, expires_next),
-                PackKind::Cumulative => Candidate::cumulative(members, &manifest, snapshot),
+                PackKind::Cumulative(_) => {
+                    Candidate::cumulative(members, &manifest, snapshot, kind)
+                }
+                PackKind::Rollups(_) => Candidate::of_a_tier(members, &manifest, snapshot),
             },
             manifest,
-            kind,
+            is_cumulative: matches!(kind, PackKind::Cumulative(_)),
         }
     }
 
-    /// Whether a cumulative pack of `members` can be made, and would spare queries many rows.
-    pub fn is_worth_accumulating(snapshot: &Snapshot, members: &[Summarised]) -> bool {
-        cumulative::would_save_rows(snapshot, members)
-            && !MergePlan::new(snapshot, members, PackKind::Cumulative).candidates.is_empty()
+    /// Whether it could have no summary at all.
+    pub(super) fn is_empty(&self) -> bool {
+        self.candidates.is_empty()
     }
 
     /// The progress before the first step. Each step may take `memory_bytes`.
@@ -208,7 +211,7 @@ impl Step<'_> {
         if self.progress.shards.is_empty() {
             let all = candidate.source_rows();
             let worthwhile = match candidate.saves_requests() {
-                true if self.plan.kind == PackKind::Cumulative => all,
+                true if self.plan.is_cumulative => all,
                 true => {
                     let raw: u64 = candidate.files.iter().map(|file| file.rows).sum();
                     all - raw + raw / ROWS_PER_CELL
@@ -246,7 +249,7 @@ impl Step<'_> {
             }
             // The first range shows whether rows are worth summarising. After it there is no way back.
             let is_first = self.progress.shards.is_empty();
-            let is_a_trial = !candidate.files.is_empty() && self.plan.kind == PackKind::Plain;
+            let is_a_trial = !candidate.files.is_empty() && !self.plan.is_cumulative;
             let when_full = match is_first && is_a_trial {
                 true => WhenFull::GiveUp,
                 false => WhenFull::BeginAnother,

@@ -3,11 +3,13 @@
 //! The files of an index are numbered from its first pack to its last, so each pack has a range of those *places*. A query
 //! marks the places of the files that it wants. It can then tell how many a pack has without going down into it, and
 //! without looking at any key. The places of a manifest's files are worked out once for each index.
+//!
+//! Open packs make a new index every few seconds. It begins with the same plain packs as the last, and shares their places.
 
 use std::ops::Range;
 use std::sync::{Arc, Weak};
 
-use apiary_table::{Manifest, Section};
+use apiary_table::{DataFile, Manifest, Section};
 use datafusion::common::HashMap;
 use datafusion::execution::SessionState;
 use parking_lot::Mutex;
@@ -23,40 +25,97 @@ pub(crate) struct KnownPlaces(Mutex<ByAddress<Index, Arc<Places>>>);
 pub(crate) struct Places {
     /// One for each of its packs that is part of no other.
     pub(crate) tops: Vec<Branch>,
-    by_key: HashMap<Box<str>, u32>,
+    first: Arc<FirstPacks>,
+    /// Those of the files that come after the `first` packs.
+    by_key: ByKey,
     by_manifest: Mutex<ByAddress<Manifest, Arc<[Option<u32>]>>>,
 }
 
+/// The places of the files in the plain packs with which an index begins.
+#[derive(Debug, Default)]
+struct FirstPacks {
+    /// The members of each, by which it is known again.
+    packs: Vec<(Weak<[Member]>, Branch)>,
+    by_key: ByKey,
+    by_manifest: Mutex<ByAddress<Manifest, Arc<[Option<u32>]>>>,
+}
+
+type ByKey = HashMap<Box<str>, u32>;
+
 /// The places of a pack's files.
-#[derive(Debug)]
+#[derive(Debug, Clone)]
 pub(crate) struct Branch {
     pub(crate) places: Range<usize>,
     /// One for each of its members that is a pack.
-    pub(crate) below: Vec<Branch>,
+    pub(crate) below: Arc<[Branch]>,
+}
+
+/// Gives out places in the order of a tree.
+#[derive(Default)]
+struct Numbering<'a> {
+    /// The branches of the next few plain packs.
+    known: std::slice::Iter<'a, (Weak<[Member]>, Branch)>,
+    count: usize,
+    by_key: ByKey,
+}
+
+impl Numbering<'_> {
+    fn number(&mut self, pack: &Pack) -> Branch {
+        if !pack.is_open()
+            && let Some((_, branch)) = self.known.next()
+        {
+            self.count = branch.places.end;
+            return branch.clone();
+        }
+        let (first, mut below) = (self.count, Vec::new());
+        for member in pack.members.iter() {
+            match member {
+                Member::Pack(pack) => below.push(self.number(pack)),
+                Member::File(key) => {
+                    self.by_key.insert(key.as_str().into(), self.count as u32);
+                    self.count += 1;
+                }
+            }
+        }
+        Branch { places: first..self.count, below: below.into() }
+    }
+}
+
+impl FirstPacks {
+    /// Adds to `first` the plain packs at or below `pack`, and says whether it has no file that is in none.
+    fn gather<'a>(pack: &'a Pack, first: &mut Vec<&'a Pack>) -> bool {
+        first.extend((!pack.is_open()).then_some(pack));
+        let mut gather =
+            |it: &'a Member| matches!(it, Member::Pack(it) if FirstPacks::gather(it, first));
+        !pack.is_open() || pack.members.iter().all(&mut gather)
+    }
+
+    fn of(packs: &[&Pack]) -> FirstPacks {
+        let mut numbering = Numbering::default();
+        let packs = packs.iter().map(|it| (Arc::downgrade(&it.members), numbering.number(it)));
+        let packs = packs.collect();
+        FirstPacks { packs, by_key: numbering.by_key, by_manifest: Mutex::default() }
+    }
+
+    fn are(&self, packs: &[&Pack]) -> bool {
+        let own = self.packs.iter().map(|(members, _)| members.as_ptr().cast::<()>());
+        own.eq(packs.iter().map(|it| Arc::as_ptr(&it.members).cast()))
+    }
 }
 
 impl Places {
     pub(crate) fn of(index: &Arc<Index>, session: &SessionState) -> Arc<Places> {
         let known = session.config().get_extension::<KnownPlaces>().unwrap_or_default();
-        known.0.lock().get_or_make(index, || {
-            let (mut places, mut count) = (Places::default(), 0);
-            places.tops = index.0.iter().map(|pack| places.number(pack, &mut count)).collect();
-            Arc::new(places)
+        let (mut known, mut packs) = (known.0.lock(), Vec::new());
+        index.0.iter().all(|pack| FirstPacks::gather(pack, &mut packs));
+        let first = known.0.iter().map(|(_, it)| &it.first).find(|it| it.are(&packs)).cloned();
+        known.get_or_make(index, || {
+            let first = first.unwrap_or_else(|| Arc::new(FirstPacks::of(&packs)));
+            let mut numbering = Numbering { known: first.packs.iter(), ..Numbering::default() };
+            let tops = index.0.iter().map(|pack| numbering.number(pack)).collect();
+            let by_key = numbering.by_key;
+            Arc::new(Places { tops, first, by_key, by_manifest: Mutex::default() })
         })
-    }
-
-    fn number(&mut self, pack: &Pack, count: &mut usize) -> Branch {
-        let (first, mut below) = (*count, Vec::new());
-        for member in &pack.members {
-            match member {
-                Member::Pack(pack) => below.push(self.number(pack, count)),
-                Member::File(key) => {
-                    self.by_key.insert(key.as_str().into(), *count as u32);
-                    *count += 1;
-                }
-            }
-        }
-        Branch { places: first..*count, below }
     }
 
     pub(crate) fn count(&self) -> usize {
@@ -65,12 +124,17 @@ impl Places {
 
     /// The place of each file of `section`, if it is in a pack.
     pub(crate) fn of_files(&self, section: &Section) -> Arc<[Option<u32>]> {
-        let look_up =
-            || section.files().iter().map(|it| self.by_key.get(it.key.as_str()).copied()).collect();
-        match section.manifest() {
-            Some(manifest) => self.by_manifest.lock().get_or_make(manifest, look_up),
-            None => look_up(),
-        }
+        let (files, first) = (section.files(), &*self.first);
+        let among_first = || files.iter().map(|it| first.by_key.get(it.key.as_str()).copied());
+        let completed = |places: &mut dyn Iterator<Item = Option<u32>>| {
+            let later = |file: &DataFile| self.by_key.get(file.key.as_str()).copied();
+            places.zip(files).map(|(place, file)| place.or_else(|| later(file))).collect()
+        };
+        let Some(manifest) = section.manifest() else { return completed(&mut among_first()) };
+        self.by_manifest.lock().get_or_make(manifest, || {
+            let places = first.by_manifest.lock().get_or_make(manifest, || among_first().collect());
+            completed(&mut places.iter().copied())
+        })
     }
 }
 

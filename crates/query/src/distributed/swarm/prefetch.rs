@@ -20,7 +20,7 @@ use apiary_table::{Snapshot, TableName, Tables};
 
 use super::stock::{Stock, StockCard};
 use crate::distributed::Homes;
-use crate::read_ahead::StockLatestRows;
+use crate::packer::ReadIndexes;
 use crate::worker::{Client, Worker};
 
 /// How often the node sees whether anything is due. That costs no request.
@@ -214,7 +214,6 @@ impl Prefetcher {
         }
         let is_idle = tables.is_empty() && self.stock.is_none();
         let Some(cache) = self.cache().filter(|_| !is_idle) else { return Ok(true) };
-        let snapshots = Vec::from_iter(tables.iter().map(|it| it.0.clone()));
         let report =
             self.client.call(StockCard { tables, cache, stock: self.stock.clone() }).await?;
         let Some(report) = report else {
@@ -233,7 +232,8 @@ impl Prefetcher {
             self.member.announce_slowness(report.slowness).await;
         }
         if report.is_complete {
-            self.client.call(StockLatestRows(snapshots)).await?;
+            let tiled = self.followed.iter().filter(|(_, it)| it.snapshot.is_some());
+            self.client.call(ReadIndexes(tiled.map(|(name, _)| name.clone()).collect())).await?;
         }
         Ok(report.is_complete)
     }
