@@ -6,7 +6,7 @@ use std::ops::Range;
 use apiary_bucket::Bucket;
 use apiary_swarm::jobs::Fault;
 use apiary_table::{DataFile, Snapshot};
-use apiary_upkeep::packs::{Index, Maker, Manifest, Member, PartUploader};
+use apiary_upkeep::packs::{Index, Maker, Manifest, Member, Pack, PartUploader, Tier};
 use async_trait::async_trait;
 use serde::{Deserialize, Serialize};
 
@@ -53,6 +53,16 @@ impl Maker for Digests {
         let digest = read_all(&self.0, &keys).await.map_err(|it: Fault| format!("{it:?}"))?;
         parts.upload(vec![digest.encode(); PARTS]).await?;
         Ok(Copies)
+    }
+
+    fn tiers<'a>(&self, _: &Snapshot, loose: Vec<&'a DataFile>) -> Vec<(Tier, &'a DataFile)> {
+        let tier =
+            |file: &DataFile| [Tier::Settled, Tier::Young, Tier::Raw][file.rows as usize % 3];
+        loose.into_iter().map(|file| (tier(file), file)).collect()
+    }
+
+    fn can_accumulate(&self, _: &Snapshot, _: &Pack<Copies>) -> bool {
+        true
     }
 }
 

@@ -87,11 +87,14 @@ fn is_at_rest(world: &World) -> Checked {
     }
 }
 
-/// The stems of the packs that the index names. At rest, they must be whole and of live files only.
+/// The stems of the packs that the index and the open packs name. At rest, they must be whole and of live files only.
 fn packs_in_use(stored: &BTreeMap<String, Bytes>, ledger: &Ledger) -> Checked<BTreeSet<String>> {
     let mut stems = BTreeSet::new();
-    let Some(index) = stored.get(&format!("packs/{TABLE}/index.1")) else { return Ok(stems) };
-    let index = Index::<Copies>::decode(index).expect("an index is whole");
+    let [index, open] = ["1", "open"].map(|it| stored.get(&format!("packs/{TABLE}/index.{it}")));
+    let index = index.map(|it| Index::<Copies>::decode(it).expect("an index is whole"));
+    let index = open.iter().fold(index.unwrap_or_default(), |index, open| {
+        index.with_open_packs(open).expect("the open packs are whole")
+    });
     let mut packs = Vec::from_iter(index.0.iter().map(|pack| serde_json::json!(pack)));
     while let Some(pack) = packs.pop() {
         let stem = text(&pack["stem"]);

@@ -91,6 +91,7 @@ pub(crate) const KINDS: &[Kind] = &[
     // Only `apiary load` reads it, and gets `damaged`.
     kind("loads/<t>/<table id>/<hash>", "loads/t/00000000-0000-0000-0000-0000000000aa/aa", Planted("{}"), CostsOnlyTime),
     kind("packs/<t>/index.1", "packs/*/index.1", All, IsWorkedRound),
+    kind("packs/<t>/index.open", "packs/*/index.open", All, CostsOnlyTime),
     kind("packs/<t>/<random>.members", "packs/t/000000000000000000000000000000aa.members", Planted("members"), CostsOnlyTime),
     kind("packs/<t>/fold", "packs/t/fold", Planted("fold"), CostsOnlyTime),
     kind("partials/<t>/<shape>.<first>.<last>.<cells>.<rows>.<random>.parquet", "partials/*.parquet", All, CostsOnlyTime),

@@ -136,8 +136,14 @@ impl<M: Manifest + 'static> Packs<M> {
             let stored = match &open {
                 Some(open) if open.goes_with(&earlier) => Some(earlier.clone()),
                 None if !had_open && earlier.index.0.is_empty() => Some(earlier.clone()),
-                Some(_) if may_lag => earlier.read_start(bucket, table, NEWS_BYTES).await?.ok(),
-                None if may_lag => None,
+                Some(_)
+                    if earlier.is_large
+                        && let Ok(stored) =
+                            earlier.read_start(bucket, table, NEWS_BYTES).await? =>
+                {
+                    Some(stored)
+                }
+                _ if may_lag => None,
                 _ => Some(earlier.read_again(bucket, table).await?),
             };
             (open, stored)

@@ -15,7 +15,7 @@ use apiary_bucket::Bucket;
 use apiary_table::TableName;
 use serde::{Deserialize, Serialize};
 
-use super::stored::{Name, Record, Stored, frame, read_frame};
+use super::stored::{Name, Record, Stored, frame, next_frame, read_frame};
 use super::{Index, Manifest, Member, Pack, folder};
 
 /// How soon some members are likely to be replaced, from the last to the first.
@@ -37,6 +37,14 @@ pub enum Tier {
 impl Tier {
     pub(super) const ALL: [Tier; 5] =
         [Tier::Packed, Tier::Stray, Tier::Settled, Tier::Young, Tier::Raw];
+}
+
+impl<M: Manifest> Index<M> {
+    /// This index, with the open packs in `object` on top, unless that is damaged.
+    pub fn with_open_packs(self, mut object: &[u8]) -> Option<Self> {
+        let open: OpenPacks<M> = next_frame(&mut object)?;
+        Some(open.on_top_of(&Stored::new(self, 0), &BTreeSet::new()))
+    }
 }
 
 pub(super) fn open_key(table: &TableName) -> String {

@@ -252,7 +252,7 @@ pub(super) async fn read_frame<T: DeserializeOwned>(
 }
 
 /// Takes a frame off `bytes`, unless it is cut short or damaged.
-fn next_frame<T: DeserializeOwned>(bytes: &mut &[u8]) -> Option<T> {
+pub(super) fn next_frame<T: DeserializeOwned>(bytes: &mut &[u8]) -> Option<T> {
     let (length, rest) = bytes.split_first_chunk()?;
     let (hash, rest) = rest.split_first_chunk()?;
     let (body, rest) = rest.split_at_checked(u32::from_le_bytes(*length) as usize)?;

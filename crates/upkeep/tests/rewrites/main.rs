@@ -12,6 +12,7 @@ mod footprint;
 mod layout;
 mod loads;
 mod many_tables;
+mod open_packs;
 mod packs;
 mod retention;
 mod upkeep_owners;

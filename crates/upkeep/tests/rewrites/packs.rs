@@ -289,14 +289,14 @@ async fn a_large_index_is_read_again_only_if_it_has_changed_and_no_query_waits_f
     };
     let (bucket, _link) = store.connect();
     let packs = Packs::<MadeFor>::new(bucket.clone(), Pace { fan_in: 0, ..Pace::default() });
-    // The index that a query gets, whether it waited, and whether all of the index was then read.
+    // The index that a query gets, whether it waited for any of that, and whether all of it was then read.
     let ask_after = async |idle| {
         sleep(seconds(idle)).await;
-        let (began, bytes) = (bucket.env().now(), bucket.usage().bytes_read);
+        let bytes = bucket.usage().bytes_read;
         packs.refresh([readings()].iter()).await;
         let manifest = packs.of(vec![&snapshot]).await[&readings()].0[0].manifest.0.clone();
         let name = manifest.split(' ').next().unwrap().to_owned();
-        let has_waited = bucket.env().now() > began;
+        let has_waited = bucket.usage().bytes_read > bytes;
         sleep(seconds(1)).await;
         (name, has_waited, bucket.usage().bytes_read - bytes > 100_000)
     };

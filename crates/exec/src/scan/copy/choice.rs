@@ -19,8 +19,10 @@ const SAVING: f64 = 2.5;
 pub const SLOWNESS_WITHOUT_A_DISK: u8 = 16;
 /// A few tasks fetch this many rows of Parquet sooner than all the holders of their tiles could be asked.
 const MOST_FETCHED_ROWS: u64 = 8_000_000;
-/// With no more values of the first series column than this, Parquet has their rows in a few pages.
+/// With no more values of the first series column than this, Parquet has their rows in a few pages of each slice.
 const FEW_VALUES: usize = 8;
+/// Those pages take three requests or more for every slice. The copy has them in fewer, if the slices are this short.
+const SHORT_SLICE_MICROS: i64 = 60_000_000;
 
 /// For each series column that a filter confines to a list of values, their hashes in order.
 #[derive(Default)]
@@ -96,7 +98,9 @@ impl Selection {
             let fraction = named.fraction_of(copy) * self.share_of(&copy.column).fraction();
             wanted_rows += rows_in_time;
             copied_rows += files[*number].rows as f64 * fraction;
-            match are_together && fraction == 1.0 {
+            let has_short_slices =
+                files[*number].entry.slice_micros.is_some_and(|it| it <= SHORT_SLICE_MICROS);
+            match are_together && fraction == 1.0 && !has_short_slices {
                 true => -1.0,
                 false => rows_in_time as f64 * SAVING - files[*number].rows as f64 * fraction,
             }

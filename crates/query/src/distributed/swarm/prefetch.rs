@@ -70,6 +70,9 @@ pub(super) async fn run(worker: Worker, tables: Tables, member: Member, jobs: Jo
         }
         is_stocked &= !prefetcher.look_at_tables().await;
         is_stocked &= !prefetcher.has_lost_its_worker().await;
+        if !is_stocked {
+            prefetcher.read_indexes().await;
+        }
         while !is_stocked && prefetcher.disks() == disks {
             match prefetcher.stock_some().await {
                 Ok(is_complete) => is_stocked = is_complete,
@@ -205,6 +208,15 @@ impl Prefetcher {
         has_changed
     }
 
+    /// The first question would wait for these, and filling the card may take hours.
+    async fn read_indexes(&self) {
+        let tiled = self.followed.iter().filter(|(_, it)| it.snapshot.is_some());
+        let tiled = Vec::from_iter(tiled.map(|(name, _)| name.clone()));
+        if !tiled.is_empty() && self.cache().is_some() {
+            self.client.call(ReadIndexes(tiled)).await.ok();
+        }
+    }
+
     /// Has the worker fetch some of what the card lacks, and says whether that was all.
     async fn stock_some(&mut self) -> Result<bool> {
         let mut tables = Vec::new();
@@ -230,10 +242,6 @@ impl Prefetcher {
         self.stock = Some(report.stock);
         if report.slowness > 1 {
             self.member.announce_slowness(report.slowness).await;
-        }
-        if report.is_complete {
-            let tiled = self.followed.iter().filter(|(_, it)| it.snapshot.is_some());
-            self.client.call(ReadIndexes(tiled.map(|(name, _)| name.clone()).collect())).await?;
         }
         Ok(report.is_complete)
     }

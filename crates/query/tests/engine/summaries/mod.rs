@@ -15,6 +15,7 @@ mod mixed;
 mod offsets;
 mod old_tables;
 mod one_series;
+mod open_packs;
 mod packs;
 mod partials;
 mod questions;

@@ -1,0 +1,183 @@
+//! Which open packs there are, what they cost, and how a node hears of them.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use apiary_bucket::Verb;
+use apiary_bucket::sim::{Profile, SimStore};
+use apiary_table::{DataFile, Error, Result, Snapshot};
+use apiary_upkeep::Upkeep;
+use apiary_upkeep::packs::{
+    Index, Maker, Manifest, Member, Pace, Pack, PackKind, Packer, Packs, PartUploader, Tier,
+};
+use async_trait::async_trait;
+use bytes::Bytes;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::time::sleep;
+
+use crate::farm::{Node, SENSOR_DATA, farm, readings, rows, seconds};
+
+const OPEN: &str = "packs/readings/index.open";
+const INDEX: &str = "packs/readings/index.1";
+
+/// How many members a pack was made from.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+struct Sources(usize);
+
+impl Manifest for Sources {
+    fn parts(&self) -> usize {
+        1
+    }
+}
+
+/// Files of one row are young, and others settled. It makes no packs of rollups.
+struct BySize;
+
+#[async_trait]
+impl Maker for BySize {
+    type Manifest = Sources;
+    type Error = Error;
+
+    fn settled_files<'a>(&self, snapshot: &'a Snapshot) -> Vec<&'a DataFile> {
+        snapshot.files().filter(|file| file.rows > 1).map(|file| &**file).collect()
+    }
+
+    fn span(&self, snapshot: &Snapshot, member: &Member<Sources>) -> Option<Range<i64>> {
+        match member {
+            Member::File(key) => snapshot.file(key).map(|it| it.uploaded_ms()).map(|at| at..at + 1),
+            Member::Pack(pack) => Some(pack.span.clone()),
+        }
+    }
+
+    async fn merge(
+        &self,
+        _: &Snapshot,
+        members: &[Member<Sources>],
+        parts: &mut PartUploader,
+    ) -> Result<Sources> {
+        parts.upload(vec![Bytes::new()]).await?;
+        Ok(Sources(members.len()))
+    }
+
+    fn tiers<'a>(&self, _: &Snapshot, loose: Vec<&'a DataFile>) -> Vec<(Tier, &'a DataFile)> {
+        let tier = |file: &DataFile| if file.rows > 1 { Tier::Settled } else { Tier::Young };
+        loose.into_iter().map(|file| (tier(file), file)).collect()
+    }
+
+    fn can_accumulate(&self, _: &Snapshot, _: &Pack<Sources>) -> bool {
+        true
+    }
+
+    fn is_worth_making(&self, _: &Snapshot, _: &[Member<Sources>], kind: PackKind) -> bool {
+        matches!(kind, PackKind::Cumulative(_))
+    }
+}
+
+/// A table of eight files in a pack, two settled ones, and a young one, with the node that tends it.
+async fn tended() -> (SimStore, Node, Upkeep) {
+    let (store, mut nodes) = farm(0, Profile::near(), 1, SENSOR_DATA).await;
+    let node = nodes.remove(0);
+    for id in 0..10 {
+        node.write(&rows(2 * id..2 * id + 2)).await;
+    }
+    node.write(&rows(100..101)).await;
+    let packer =
+        Packer::new(node.tables.clone(), node.member.bucket().clone(), BySize, Pace::default());
+    let upkeep = Upkeep::start(node.member.clone(), node.tables.clone(), vec![Arc::new(packer)]);
+    sleep(seconds(30)).await;
+    (store, node, upkeep)
+}
+
+async fn index_of(packs: &Packs<Sources>, node: &Node) -> Arc<Index<Sources>> {
+    packs.refresh([readings()].iter()).await;
+    packs.of(vec![&node.snapshot().await]).await[&readings()].clone()
+}
+
+async fn on_a_new_node(store: &SimStore, node: &Node) -> Arc<Index<Sources>> {
+    index_of(&Packs::new(store.connect().0, Pace::default()), node).await
+}
+
+fn files_of_tops(index: &Index<Sources>) -> Vec<usize> {
+    index.0.iter().map(Pack::file_count).collect()
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_new_file_is_soon_in_a_pack_that_is_made_from_the_last_and_the_index_stays() {
+    let (store, node, _upkeep) = tended().await;
+    let index = store.contents(INDEX);
+    for id in 101..120 {
+        node.write(&rows(id..id + 1)).await;
+        sleep(seconds(4)).await;
+        let tops = &on_a_new_node(&store, &node).await.0;
+        assert_eq!((tops.len(), tops[0].file_count() as i64), (1, id - 89));
+        assert_eq!(tops[0].manifest, Sources(2));
+    }
+    assert_eq!(store.contents(INDEX), index);
+}
+
+#[tokio::test(start_paused = true)]
+async fn questions_that_come_together_learn_of_open_packs_from_one_request() {
+    let (store, node, _upkeep) = tended().await;
+    let ((bucket, link), keys) = (store.connect(), Arc::new(Mutex::new(Vec::new())));
+    let (packs, noted) = (Packs::<Sources>::new(bucket, Pace::default()), Arc::clone(&keys));
+    index_of(&packs, &node).await;
+    link.refuse(move |verb, key| {
+        noted.lock().extend((verb == Verb::Get).then(|| key.to_owned()));
+        false
+    });
+    // One young file comes, and then the six settled ones that complete a plain pack.
+    for (ids, files, read) in [(200..201, 12, &[OPEN][..]), (300..312, 18, &[OPEN, INDEX])] {
+        for ids in Vec::from_iter(ids).chunks(2) {
+            node.write(&rows(ids[0]..ids[ids.len() - 1] + 1)).await;
+        }
+        sleep(seconds(60)).await;
+        let (first, second) = tokio::join!(index_of(&packs, &node), index_of(&packs, &node));
+        assert_eq!([&first, &second].map(|it| files_of_tops(it)), [[files], [files]]);
+        assert_eq!(std::mem::take(&mut *keys.lock()), read);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn open_packs_that_go_with_an_older_index_put_no_file_in_two_packs() {
+    let (store, node, upkeep) = tended().await;
+    let old = store.contents(OPEN).remove(OPEN).unwrap();
+    for id in 100..106 {
+        node.write(&rows(2 * id..2 * id + 2)).await;
+    }
+    sleep(seconds(60)).await;
+    drop(upkeep);
+    node.member.bucket().put(OPEN, old).await.unwrap();
+    assert_eq!(files_of_tops(&*on_a_new_node(&store, &node).await), [8, 8]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_replaced_pack_outlives_its_readers_and_is_then_collected() {
+    let (store, node, _upkeep) = tended().await;
+    sleep(seconds(4_000)).await;
+    let (objects, old) = (store.contents("packs/"), on_a_new_node(&store, &node).await.0[0].key(0));
+    assert_eq!(objects.len(), 5, "three packs, the index and the open packs: {:?}", objects.keys());
+    sleep(seconds(8_000)).await;
+    assert_eq!(store.contents("packs/"), objects, "an idle table gets no new pack");
+
+    node.write(&rows(101..102)).await;
+    sleep(seconds(300)).await;
+    assert!(on_a_new_node(&store, &node).await.0[0].key(0) != old);
+    assert_eq!(store.contents(&old).len(), 1);
+    sleep(seconds(700)).await;
+    assert_eq!((store.contents(&old).len(), store.contents("packs/").len()), (0, 5));
+
+    node.tables.drop_table(&readings(), None).await.unwrap();
+    sleep(seconds(1_000)).await;
+    assert_eq!(store.contents("packs/").len(), 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_open_pack_whose_part_is_lost_is_made_again() {
+    let (store, node, _upkeep) = tended().await;
+    let lost = on_a_new_node(&store, &node).await.0[0].key(0);
+    node.member.bucket().delete(std::slice::from_ref(&lost)).await.unwrap();
+    sleep(seconds(4_500)).await;
+    let index = on_a_new_node(&store, &node).await;
+    assert_eq!((files_of_tops(&index), store.contents(&index.0[0].key(0)).len()), (vec![11], 1));
+}
