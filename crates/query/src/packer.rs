@@ -98,7 +98,7 @@ impl Maker for Rollups {
         // The names of all the table's files would take longer to send than the latest rows to merge.
         let members = members.iter().map(|member| match member {
             Member::Pack(pack) if contents::has_only_latest_rows(kind) => {
-                Member::Pack(pack.with_members(Vec::new()))
+                Member::from(pack.with_members(Vec::new()))
             }
             _ => member.clone(),
         });

@@ -61,7 +61,7 @@ impl<M: Manifest> Known<M> {
 
     fn put_together(&mut self) {
         let open = self.open.as_ref();
-        self.lost.retain(|stem| open.iter().flat_map(|it| it.packs()).any(|it| it.stem == *stem));
+        self.lost.retain(|stem| open.is_some_and(|it| it.has(stem)));
         let index = match open.filter(|it| it.packs().next().is_some()) {
             Some(open) => Arc::new(open.on_top_of(&self.stored, &self.lost)),
             None => Arc::clone(&self.stored.index),
@@ -221,7 +221,7 @@ impl<M: Manifest + 'static> Packs<M> {
             }
             let (mut known, stem) = (entry.known.lock(), stem_of(key).unwrap_or_default());
             // Its neighbours may well have shared its fate, so the query that has failed does without them too.
-            if known.open.iter().flat_map(OpenPacks::packs).any(|it| it.stem == stem) {
+            if known.open.as_ref().is_some_and(|it| it.has(stem)) {
                 known.lost.insert(stem.to_owned());
                 known.index = Arc::clone(&known.stored.index);
             } else {

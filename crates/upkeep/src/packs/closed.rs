@@ -81,7 +81,7 @@ impl<M: Manifest> Pack<M> {
     /// This pack, with each of `others` in place of the pack that has its stem.
     pub(super) fn replacing(&self, others: &BTreeMap<&str, &Pack<M>>) -> Pack<M> {
         let member = |member: &Member<M>| match member {
-            Member::Pack(pack) => Member::Pack(pack.replacing(others)),
+            Member::Pack(pack) => Member::from(pack.replacing(others)),
             Member::File(_) => member.clone(),
         };
         match others.get(self.stem.as_str()) {

@@ -232,7 +232,7 @@ impl<K: Maker> Job<K> {
         let member = |name: &Name| {
             let member = match name {
                 Name::File(key) => Member::File(key.clone()),
-                Name::Stem(stem) => Member::Pack(Pack::clone(packs.get(stem.as_str())?)),
+                Name::Stem(stem) => Member::from(Pack::clone(packs.get(stem.as_str())?)),
             };
             let is_live = member.files().all(|key| snapshot.file(key).is_some());
             (is_live && maker.span(snapshot, &member).is_some()).then_some(member)

@@ -79,8 +79,14 @@ pub struct Pack<M> {
 pub enum Member<M> {
     /// The key of a data file.
     File(String),
-    /// A smaller pack.
-    Pack(Pack<M>),
+    /// A smaller pack. Most members are files, and should not take the room of one.
+    Pack(Box<Pack<M>>),
+}
+
+impl<M> From<Pack<M>> for Member<M> {
+    fn from(pack: Pack<M>) -> Self {
+        Member::Pack(Box::new(pack))
+    }
 }
 
 impl<M> Member<M> {
@@ -112,7 +118,7 @@ impl<M: Clone> Pack<M> {
         if !stems.contains(self.stem.as_str()) {
             return members;
         }
-        vec![Member::Pack(self.with_members(members))]
+        vec![Member::from(self.with_members(members))]
     }
 
     /// This pack, as if it had been made of `members`.
@@ -216,7 +222,7 @@ impl<M: Manifest> Index<M> {
         let stems = keys.filter_map(stem_of).collect();
         let kept = self.0.iter().flat_map(|pack| pack.keeping(&stems));
         Index(Vec::from_iter(kept.filter_map(|member| match member {
-            Member::Pack(pack) => Some(pack),
+            Member::Pack(pack) => Some(*pack),
             Member::File(_) => None,
         })))
     }
@@ -260,7 +266,7 @@ mod tests {
     #[test]
     fn the_index_of_some_parts_has_their_packs_with_all_their_files() {
         let files = |names: &str| Vec::from_iter(names.chars().map(|it| Member::File(it.into())));
-        let low = |name| Member::Pack(pack(name, files(name)));
+        let low = |name| Member::from(pack(name, files(name)));
         let index = Index(vec![
             pack("abcd", vec![low("ab"), low("cd")]),
             pack("efgh", vec![low("ef"), low("gh")]),

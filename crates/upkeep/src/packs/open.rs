@@ -22,11 +22,11 @@ use super::{Index, Manifest, Member, Pack, folder};
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Tier {
-    /// The packs of the index.
+    /// The packs of the index, but for the newest.
     Packed,
     /// Files that compaction has left behind, such as those of late rows.
     Stray,
-    /// Files that wait for neighbours to share a pack with.
+    /// Files that wait for neighbours to share a pack with, and the newest pack. Compaction may still join some of those files.
     Settled,
     /// Files with summaries that compaction will yet replace.
     Young,
@@ -83,17 +83,20 @@ impl<M: Manifest> OpenPacks<M> {
         read_frame(bucket, &open_key(table)).await
     }
 
-    /// Puts those that `table` has `after` a round in place of those that it had `before`.
+    /// Makes `open` those of `table`.
     pub(super) async fn write(
         bucket: &Bucket,
         table: &TableName,
-        [before, after]: [Option<&Self>; 2],
+        open: Option<&Self>,
     ) -> apiary_bucket::Result<()> {
-        match after {
-            _ if after == before => Ok(()),
-            Some(after) => bucket.put(&open_key(table), frame(after).into()).await,
+        match open {
+            Some(open) => bucket.put(&open_key(table), frame(open).into()).await,
             None => bucket.delete(&[open_key(table)]).await,
         }
+    }
+
+    pub(super) fn has(&self, stem: &str) -> bool {
+        self.packs().any(|it| it.stem == stem)
     }
 
     pub(super) fn goes_with(&self, index: &Stored<M>) -> bool {
@@ -130,7 +133,7 @@ impl<M: Manifest> OpenPacks<M> {
             let members = names.iter().filter_map(|name| match name {
                 Name::File(key) => Some(Member::File(key.clone())),
                 Name::Stem(stem) => {
-                    tops.extract_if(.., |it| it.stem == *stem).next().map(Member::Pack)
+                    tops.extract_if(.., |it| it.stem == *stem).next().map(Member::from)
                 }
             });
             let pack = pack.with_members(members.collect());

@@ -77,7 +77,7 @@ impl Renewer {
         let began = env.now();
         let new = workshop.pack_or_warn(snapshot, &old.members, PackKind::Plain).await;
         if let Some(new) = &new {
-            *top = top.replacing(&BTreeMap::from([(old.stem.as_str(), new)]));
+            **top = top.replacing(&BTreeMap::from([(old.stem.as_str(), new)]));
             // It still holds, so a node whose index is old may yet read it.
             sweeper.spare(&old.stem, USABLE_FOR);
         }

@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use apiary_table::{Snapshot, TableName};
+use apiary_table::TableName;
 
 use super::closed::Views;
 use super::making::{Maker, PackKind, Workshop};
@@ -56,7 +56,7 @@ impl<K: Maker> Stacking<'_, K> {
         let mut to_come = self.members_by_tier();
         for tier in Tier::ALL {
             let added = Vec::from_iter(to_come.extract_if(.., |it| it.0 == tier).map(|it| it.1));
-            let files = added.iter().filter(|_| tier != Tier::Packed).flat_map(Member::files);
+            let files = added.iter().filter(|it| it.as_pack().is_none()).flat_map(Member::files);
             let files = BTreeSet::from_iter(files.map(String::from));
             if tier == Tier::Raw {
                 progress.raw.clone_from(&files);
@@ -75,7 +75,7 @@ impl<K: Maker> Stacking<'_, K> {
             let members =
                 self.pack_some(PackKind::Rollups(tier), of_tier, others, &mut progress).await;
             match own {
-                Some(own) => stack[0] = Member::Pack(own.with_members(members)),
+                Some(own) => stack[0] = Member::from(own.with_members(members)),
                 None => stack = members,
             }
         }
@@ -88,7 +88,8 @@ impl<K: Maker> Stacking<'_, K> {
         let packs = self.index.index.0.iter().filter(|it| maker.can_accumulate(snapshot, it));
         let loose = snapshot.files().filter(|it| !self.index.has_file(&it.key)).map(|it| &**it);
         let files = maker.tiers(snapshot, loose.collect()).into_iter();
-        let mut all = Vec::from_iter(packs.map(|it| (Tier::Packed, Member::Pack(it.clone()))));
+        let mut all = Vec::from_iter(packs.map(|it| (Tier::Packed, Member::from(it.clone()))));
+        all.last_mut().into_iter().for_each(|(tier, _)| *tier = Tier::Settled);
         all.extend(files.map(|(tier, file)| (tier, Member::File(file.key.clone()))));
         // The oldest is the next to expire.
         if snapshot.definition().options.retention.is_some() {
@@ -119,7 +120,7 @@ impl<K: Maker> Stacking<'_, K> {
             if is_worth_making(&members)
                 && let Some(pack) = self.make(kind, &members, progress).await
             {
-                members = vec![Member::Pack(pack)];
+                members = vec![Member::from(pack)];
             }
             members.extend(passing);
         }
@@ -134,7 +135,7 @@ impl<K: Maker> Stacking<'_, K> {
         members: Vec<Member<K::Manifest>>,
     ) -> Vec<Member<K::Manifest>> {
         let is_sound = |pack: &&Pack<K::Manifest>| {
-            let bare = Member::Pack(Pack::clone(pack));
+            let bare = Member::from(Pack::clone(pack));
             self.workshop.maker.span(&self.views.folded, &bare).is_some()
                 && !pack.keys().any(|key| self.missing.contains(&key))
         };
@@ -149,7 +150,7 @@ impl<K: Maker> Stacking<'_, K> {
         }
         let (inside, outside): (Vec<_>, Vec<_>) =
             members.into_iter().partition(|it| it.leaves_among(&leaves).is_some());
-        [Member::Pack(pack.with_members(inside))].into_iter().chain(outside).collect()
+        [Member::from(pack.with_members(inside))].into_iter().chain(outside).collect()
     }
 
     /// Takes out of `members` the files with summaries that are likely to be replaced before a pack of them has paid.
@@ -223,9 +224,4 @@ impl<M> Member<M> {
             Member::Pack(pack) => pack.members.iter().map(|it| it.leaves_among(leaves)).sum(),
         }
     }
-}
-
-/// Whether every pack of `index` holds for `snapshot`.
-pub(super) fn holds_for<M>(index: &Stored<M>, snapshot: &Snapshot) -> bool {
-    snapshot.files().filter(|it| index.has_file(&it.key)).count() == index.file_count()
 }

@@ -117,6 +117,20 @@ impl<M: Manifest> Stored<M> {
         Ok(Stored::default())
     }
 
+    /// Makes `index` that of `table`.
+    pub(super) async fn write(
+        bucket: &Bucket,
+        table: &TableName,
+        index: Index<M>,
+    ) -> apiary_bucket::Result<Self> {
+        let object = index.encode();
+        match index.0.is_empty() {
+            true => bucket.delete(&[index_key(table)]).await?,
+            false => bucket.put(&index_key(table), object.clone()).await?,
+        }
+        Ok(Stored::new(index, object.len() as u64))
+    }
+
     /// The present index of `table`, of which this is an earlier one.
     pub(super) async fn read_again(
         &self,
@@ -224,7 +238,7 @@ fn assemble<M: Manifest>(
     };
     let members = names.into_iter().map(|name| match name {
         Name::File(key) => Some(Member::File(key)),
-        Name::Stem(stem) => assemble(&stem, records, known).map(Member::Pack),
+        Name::Stem(stem) => assemble(&stem, records, known).map(Member::from),
     });
     Some(Pack { members: members.collect::<Option<_>>()?, ..pack })
 }

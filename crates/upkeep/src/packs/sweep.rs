@@ -28,8 +28,7 @@ struct LastSweep {
 }
 
 /// What a sweep has found.
-pub(super) struct Swept<M> {
-    pub(super) open: Option<OpenPacks<M>>,
+pub(super) struct Swept {
     /// Parts that are named, and gone.
     pub(super) missing: BTreeSet<String>,
     /// Whether a closed pack cannot be opened.
@@ -61,7 +60,7 @@ impl Sweeper {
         table: &TableName,
         index: &Index<M>,
         closer: &Closer,
-    ) -> Result<Swept<M>> {
+    ) -> Result<(Swept, Option<OpenPacks<M>>)> {
         let (bucket, env, mut missing) = (&self.bucket, self.bucket.env(), BTreeSet::new());
         let open_unless = async |is_bare: bool| match is_bare && index.0.is_empty() {
             true => Ok(None),
@@ -71,7 +70,7 @@ impl Sweeper {
         if let Some(last) = last.filter(|last| env.since(last.at) < self.grace) {
             let (open, may_have_left_garbage) =
                 (open_unless(last.is_still_bare).await?, !last.is_still_bare);
-            return Ok(Swept { open, missing, has_lost_members: false, may_have_left_garbage });
+            return Ok((Swept { missing, has_lost_members: false, may_have_left_garbage }, open));
         }
         let listed = bucket.list(&folder(table)).await?.into_iter();
         let listed = listed.map(|it| (it.key, it.last_modified.timestamp_millis()));
@@ -106,6 +105,6 @@ impl Sweeper {
         let mut last = self.last.lock();
         last.retain(|_, last| env.since(last.at) < self.grace);
         last.insert(table.clone(), LastSweep { at: env.now(), is_still_bare });
-        Ok(Swept { open, missing, has_lost_members, may_have_left_garbage: !listed.is_empty() })
+        Ok((Swept { missing, has_lost_members, may_have_left_garbage: !listed.is_empty() }, open))
     }
 }

@@ -31,7 +31,7 @@ impl Manifest for Sources {
     }
 }
 
-/// Files of one row are young, and others settled. It makes no packs of rollups.
+/// Files of one row are young, and others settled. It makes no packs of rollups, and takes 20 s over a plain one.
 struct BySize;
 
 #[async_trait]
@@ -52,8 +52,18 @@ impl Maker for BySize {
 
     async fn merge(
         &self,
-        _: &Snapshot,
+        snapshot: &Snapshot,
         members: &[Member<Sources>],
+        parts: &mut PartUploader,
+    ) -> Result<Sources> {
+        sleep(seconds(20)).await;
+        self.merge_open(snapshot, (members, PackKind::Plain), parts).await
+    }
+
+    async fn merge_open(
+        &self,
+        _: &Snapshot,
+        (members, _): (&[Member<Sources>], PackKind),
         parts: &mut PartUploader,
     ) -> Result<Sources> {
         parts.upload(vec![Bytes::new()]).await?;
@@ -85,7 +95,7 @@ async fn tended() -> (SimStore, Node, Upkeep) {
     let packer =
         Packer::new(node.tables.clone(), node.member.bucket().clone(), BySize, Pace::default());
     let upkeep = Upkeep::start(node.member.clone(), node.tables.clone(), vec![Arc::new(packer)]);
-    sleep(seconds(30)).await;
+    sleep(seconds(50)).await;
     (store, node, upkeep)
 }
 
@@ -114,6 +124,33 @@ async fn a_new_file_is_soon_in_a_pack_that_is_made_from_the_last_and_the_index_s
         assert_eq!(tops[0].manifest, Sources(2));
     }
     assert_eq!(store.contents(INDEX), index);
+}
+
+#[tokio::test(start_paused = true)]
+async fn look_ups_keep_their_one_pack_while_plain_ones_are_made_and_cease_to_hold() {
+    let (store, node, _upkeep) = tended().await;
+    let reader = Packs::new(store.connect().0, Pace::default());
+    let is_soon_one_pack = async || {
+        sleep(seconds(4)).await;
+        let (index, snapshot) = (on_a_new_node(&store, &node).await, node.snapshot().await);
+        assert_eq!(files_of_tops(&index), [snapshot.files().len()]);
+        assert!(index.0[0].holds_for(&snapshot));
+        assert_eq!(index_of(&reader, &node).await.0.len(), 1);
+    };
+    let index = store.contents(INDEX);
+    for id in 100..120 {
+        node.write(&rows(2 * id..2 * id + 2)).await;
+        is_soon_one_pack().await;
+    }
+    assert!(store.contents(INDEX) != index);
+    for id in 300..315 {
+        node.write(&rows(id..id + 1)).await;
+        is_soon_one_pack().await;
+    }
+    node.delete("q", |id| id == 200).await.unwrap();
+    for _ in 0..10 {
+        is_soon_one_pack().await;
+    }
 }
 
 #[tokio::test(start_paused = true)]

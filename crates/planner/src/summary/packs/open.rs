@@ -6,6 +6,7 @@
 
 use std::borrow::Cow;
 use std::cmp::Reverse;
+use std::collections::BTreeMap;
 
 use apiary_exec::scan::skipping;
 use apiary_table::{DataFile, Definition, Snapshot};
@@ -18,10 +19,11 @@ use crate::summary::{Granularity, Manifest, Owner, Summarised};
 
 /// A file this many times smaller than its neighbours has too few rollups to share a pack with them.
 pub const SMALL: u64 = 8;
-/// A file that is this much older than the newest, and not settled, has been left behind.
+/// A file that is not settled has been left behind if it is this much older than the newest, or this large.
 const STRAY_AFTER_MS: i64 = 3_600_000;
-/// With more files that lack summaries, compaction is behind or they will never have any.
-const MOST_RAW_FILES: usize = 64;
+const MOST_YOUNG_BYTES: u64 = 4 << 20;
+/// Only so many of the newest files are in a tier. There are more only while compaction or packing is behind.
+const MOST_FILES_OF_A_TIER: usize = 128;
 /// Asking for one more object is as much trouble as fetching this many bytes.
 const BYTES_PER_OBJECT: u64 = 32 << 10;
 /// A cumulative pack is made once it would spare a look-up this much, and half of what that would still read.
@@ -44,14 +46,16 @@ pub fn tiers<'a>(
     let most_rows = loose.iter().filter(|it| is_settled(it)).map(|it| it.rows).max();
     let newest_ms = loose.iter().map(|it| it.uploaded_ms()).max().unwrap_or(0);
     loose.sort_by_key(|file| Reverse(file.uploaded_ms()));
-    let mut room = 0..MOST_RAW_FILES;
+    let mut rooms = BTreeMap::new();
     let tiers = loose.into_iter().filter_map(|file| {
         let tier = match file.summaries() {
-            None => room.next().map(|_| Tier::Raw)?,
+            None => Tier::Raw,
             _ if is_settled(file) && Some(file.rows * SMALL) >= most_rows => Tier::Settled,
             _ if is_settled(file) || newest_ms - file.uploaded_ms() > STRAY_AFTER_MS => Tier::Stray,
+            _ if file.size_bytes > MOST_YOUNG_BYTES => Tier::Stray,
             _ => Tier::Young,
         };
+        rooms.entry(tier).or_insert(0..MOST_FILES_OF_A_TIER).next()?;
         // A row that has no time can sort anywhere, so no merge of latest rows could drop it.
         let it = Summarised::any_file(file, table)?;
         (it.is_complete(snapshot, &it.manifest.time_column) && !it.is_ahead_of(now))

@@ -9,7 +9,7 @@ async fn what_a_sample_of_the_files_shows_changes_no_answer_and_loses_no_pack() 
     let mut node = empty_farm().await;
     add_files(&node, 0..131).await;
     for (is_packed, how) in
-        [(false, "131 files: latest rows"), (true, "128 files: latest rows, packed")]
+        [(false, "131 files: latest rows"), (true, "131 files: latest rows, packed")]
     {
         if is_packed {
             node = pack(&node).await;

@@ -76,8 +76,9 @@ async fn a_look_up_reads_one_pack_and_a_routine_question_one_for_each_tier() {
         let plan = explain(&reader, LATEST).await;
         assert!(plan.contains(&format!("{still_packed} files: latest rows, packed")), "{plan}");
     }
+    // What is left of the youngest is too little to make a pack again for.
     pack(&node).await;
-    assert_eq!(objects_read(&node, LATEST).await, [1, 0, 0]);
+    assert_eq!(objects_read(&node, LATEST).await, [1, 0, 1]);
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

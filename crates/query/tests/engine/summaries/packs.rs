@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use apiary_bucket::Env;
+use apiary_planner::summary::packs::Index;
 use apiary_table::{Alteration, TableName};
 use apiary_upkeep::UpkeepTask;
 
@@ -48,7 +49,7 @@ async fn generated_questions_have_the_same_answers_from_packs() {
         explain(&node, &daily).await,
         "readings, 64 files: rollup by 1day [mode, field, sensor], packed\n\
          readings, 8 files: rollup by 1h [field, sensor], packed\n\
-         readings, 3 files: rollup by 1h [mode, field, sensor]"
+         readings, 3 files: rollup by 1h [mode, field, sensor], packed"
     );
 
     let (mut questions, mut packed) = (Questions(Env::simulated(2)), 0);
@@ -138,7 +139,9 @@ async fn a_pack_that_holds_anothers_bytes_costs_only_time() {
         }
         pack(&node).await;
         let mut parts = node.store.contents("packs/");
-        parts.retain(|key, _| key.ends_with(".parquet"));
+        let index = Index::decode(&parts["packs/readings/index.1"]).unwrap();
+        let stem = index.0[0].key(0).replace("0.parquet", "");
+        parts.retain(|key, _| key.starts_with(&stem));
         twins.push((node, parts));
     }
     let [(ours, our_parts), (_, their_parts)] = &twins[..] else { unreachable!() };

@@ -1,8 +1,10 @@
 //! Deciding which packs to make, and deleting those that no longer hold, as a task of upkeep.
 //!
 //! Each round makes packs of one height, the lowest that has any due. A backlog is shared with the swarm.
-//! It then sees to the [open packs](super::open). While a table has those, rounds in between do only that.
+//! It then sees to the [open packs](super::open). While a table has those, [rounds in between](open_rounds) do only that.
 //! Two nodes that do this at once overwrite each other's index. The loser's packs are then garbage.
+
+mod open_rounds;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -15,21 +17,18 @@ use apiary_table::{DataFile, Snapshot, TableName, Tables};
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 
-use super::cache::FRESH_FOR;
+use self::open_rounds::{BETWEEN_OPEN_ROUNDS, Desk};
 use super::closed::{Closer, Views};
 use super::making::{Backlog, Maker, PackKind, UpkeepRunner, Workshop};
 use super::open::OpenPacks;
 use super::renewal::{Renewer, Rests};
-use super::stacking::{self, Stacking};
 use super::stored::Stored;
 use super::sweep::{Sweeper, Swept};
-use super::{Index, Manifest, Member, Pack, index_key};
+use super::{Index, Manifest, Member, Pack};
 use crate::crew::Crew;
 use crate::{Compactor, Merger, Round, UpkeepTask};
 
 const RETRY: Duration = Duration::from_secs(60);
-/// Until a new file is in an open pack, every look-up reads it.
-const BETWEEN_OPEN_ROUNDS: Duration = Duration::from_secs(1);
 /// How many graces lie between the sweeps of a table to which nothing happens.
 const GRACES_PER_IDLE_SWEEP: u32 = 12;
 /// A node that works alone writes the index after this many, so that it loses little if it dies.
@@ -65,17 +64,11 @@ pub struct Packer<K: Maker> {
     /// From making open packs.
     rests: Rests<(TableName, PackKind)>,
     large_indexes: Mutex<BTreeMap<TableName, KeptIndex<K::Manifest>>>,
-    desks: Mutex<BTreeMap<TableName, Desk<K::Manifest>>>,
+    desks: Mutex<BTreeMap<TableName, DeskUntil<K::Manifest>>>,
 }
 
-/// What the last round left in the bucket, for the rounds that see only to open packs.
-#[derive(Debug)]
-struct Desk<M> {
-    index: Stored<M>,
-    open: Option<OpenPacks<M>>,
-    /// When the next full round is due.
-    until: Moment,
-}
+/// With when the next full round is due.
+type DeskUntil<M> = (Desk<M>, Moment);
 
 #[derive(Debug, Clone)]
 struct KeptIndex<M> {
@@ -95,11 +88,11 @@ impl<K: Maker> UpkeepTask for Packer<K> {
                 snapshot => Some(snapshot?),
             };
             let now = self.workshop.bucket.env().now();
-            self.desks.lock().retain(|_, desk| now < desk.until);
+            self.desks.lock().retain(|_, (_, until)| now < *until);
             let desk = self.desks.lock().remove(table);
             // Thousands of tables may be waiting for their index, and should take little memory meanwhile.
             match snapshot.as_ref().zip(desk) {
-                Some((snapshot, desk)) if stacking::holds_for(&desk.index, snapshot) => {
+                Some((snapshot, desk)) if desk.0.holds_for(snapshot) => {
                     Box::pin(self.open_round(snapshot, desk)).await
                 }
                 _ => self.full_round(table, snapshot).await,
@@ -154,8 +147,8 @@ impl<K: Maker> Packer<K> {
         let index = Stored::new(Index(packs.clone()), 0);
         let (due, mut is_waiting) = self.due(&views, &self.lined_up(snapshot, &files, packs)).await;
         if !is_waiting {
-            let stacking = self.stacking(&views, &index, (open.as_ref(), &missing));
-            is_waiting = stacking.run(false).await.1.is_some();
+            let desk = Desk { index, open };
+            is_waiting = self.stacking(&views, &desk, &missing).run(false).await.1.is_some();
         }
         Ok(due.len().max(is_waiting.into()) + outdated)
     }
@@ -165,96 +158,57 @@ impl<K: Maker> Packer<K> {
         table: &TableName,
         snapshot: Option<Snapshot>,
     ) -> apiary_table::Result<Round> {
-        let (bucket, before) = (&self.workshop.bucket, self.index(table).await?);
-        let swept = self.sweeper.sweep_if_due(table, &before.index, &self.closer).await?;
-        let (mut after, mut again) = (Index::default(), None);
-        if let Some(snapshot) = &snapshot {
-            (after, again) = Box::pin(self.update(snapshot, &before.index, &swept)).await?;
-        }
-        if !before.index.0.is_empty() || !after.0.is_empty() || again == Some(RETRY) {
-            self.sweeper.note_use(table);
-        }
-        let has_changed = after != *before.index;
-        let index = match after {
-            _ if !has_changed => before,
-            Index(none) if none.is_empty() => {
-                bucket.delete(&[index_key(table)]).await?;
-                Stored::default()
+        let (bucket, index) = (&self.workshop.bucket, self.index(table).await?);
+        let before = Arc::clone(&index.index);
+        let (swept, open) = self.sweeper.sweep_if_due(table, &before, &self.closer).await?;
+        let mut desk = Desk { index, open: open.clone() };
+        let (after, again) = match &snapshot {
+            None => (Index::default(), None),
+            // The open packs above one that has ceased to hold are missed by every look-up, so they come first.
+            Some(snapshot) if desk.wants_open_rounds() && !desk.holds_for(snapshot) => {
+                (Index(before.sound(snapshot, &swept.missing)), Some(Duration::ZERO))
             }
-            after => {
-                let object = after.encode();
-                bucket.put(&index_key(table), object.clone()).await?;
-                Stored::new(after, object.len() as u64)
+            Some(snapshot) => {
+                let update = Box::pin(self.update(snapshot, &before, &swept));
+                Box::pin(self.with_open_rounds((table, &mut desk), &swept.missing, update)).await?
             }
         };
-        let (mut open, mut wait) = (None, None);
-        if let Some(snapshot) = &snapshot
-            && let Some(views) = self.closer.views(snapshot, &index.index).await?
-        {
-            // In a load, more plain packs are about to be made.
-            let stacking = self.stacking(&views, &index, (swept.open.as_ref(), &swept.missing));
-            (open, wait) = Box::pin(stacking.run(again != Some(Duration::ZERO))).await;
+        if !before.0.is_empty() || !after.0.is_empty() || again == Some(RETRY) {
+            self.sweeper.note_use(table);
         }
-        self.publish(table, [swept.open.as_ref(), open.as_ref()], wait).await?;
+        let (has_changed, is_behind) =
+            (after != *before, after.all().count() > before.all().count() + 1);
+        if has_changed {
+            desk.index = Stored::write(bucket, table, after).await?;
+        }
+        // Making a plain pack may have taken long enough for the youngest files to be replaced.
+        let snapshot = match snapshot {
+            Some(_) if desk.open != open => {
+                Some(self.workshop.tables.snapshot_for_upkeep(table).await?)
+            }
+            snapshot => snapshot,
+        };
+        let mut wait = None;
+        if let Some(snapshot) = &snapshot
+            && let Some(views) = self.closer.views(snapshot, &desk.index.index).await?
+        {
+            wait = self.restack(&views, &mut desk, &swept.missing, !is_behind).await?;
+        } else {
+            let bare = OpenPacks::among(&[], &desk.index);
+            self.publish(table, &mut desk, bare).await?;
+        }
 
         let Pace { rest, grace, .. } = self.pace;
         // Even a table without packs is swept now and then, since a part or an index may land late.
-        let is_tidy = !swept.may_have_left_garbage && !has_changed && open == swept.open;
+        let is_tidy = !swept.may_have_left_garbage && !has_changed && desk.open == open;
         let mut if_changed = again.unwrap_or(2 * rest);
-        // The views of a table that has closed packs take too long to make every second.
-        if open.iter().any(|it| it.packs().next().is_some())
-            && index.index.closed().next().is_none()
-        {
+        if desk.wants_open_rounds() {
             let until = bucket.env().now() + if_changed.min(2 * rest);
-            self.desks.lock().insert(table.clone(), Desk { index, open, until });
+            self.desks.lock().insert(table.clone(), (desk, until));
             if_changed = if_changed.min(BETWEEN_OPEN_ROUNDS);
         }
-        let at_latest = [again, wait, (!is_tidy && again.is_none()).then_some(grace)];
-        let at_latest = at_latest.into_iter().flatten().min();
+        let at_latest = again.or((!is_tidy).then_some(grace)).into_iter().chain(wait).min();
         Ok(Round { if_changed, at_latest, routine: Some(grace * GRACES_PER_IDLE_SWEEP) })
-    }
-
-    async fn open_round(
-        &self,
-        snapshot: &Snapshot,
-        desk: Desk<K::Manifest>,
-    ) -> apiary_table::Result<Round> {
-        let (table, views, missing) = (snapshot.name(), Views::of(snapshot), BTreeSet::new());
-        let stacking = self.stacking(&views, &desk.index, (desk.open.as_ref(), &missing));
-        let (open, wait) = stacking.run(true).await;
-        self.publish(table, [desk.open.as_ref(), open.as_ref()], wait).await?;
-        let now = self.workshop.bucket.env().now();
-        let at_latest = wait.into_iter().chain([desk.until.max(now) - now]).min();
-        self.desks.lock().insert(table.clone(), Desk { open, ..desk });
-        Ok(Round { if_changed: BETWEEN_OPEN_ROUNDS, at_latest, routine: None })
-    }
-
-    fn stacking<'a>(
-        &'a self,
-        views: &'a Views,
-        index: &'a Stored<K::Manifest>,
-        (before, missing): (Option<&'a OpenPacks<K::Manifest>>, &'a BTreeSet<String>),
-    ) -> Stacking<'a, K> {
-        let (workshop, merger) = (&*self.workshop, self.compaction.as_ref().map(|it| &it.1));
-        Stacking { workshop, merger, rests: &self.rests, views, index, before, missing }
-    }
-
-    /// Writes the open packs that `table` has `after` a round, which may have left others to `wait`.
-    async fn publish(
-        &self,
-        table: &TableName,
-        [before, after]: [Option<&OpenPacks<K::Manifest>>; 2],
-        wait: Option<Duration>,
-    ) -> apiary_bucket::Result<()> {
-        if after.is_some() || wait.is_some() {
-            self.sweeper.note_use(table);
-        }
-        let is_kept =
-            |stem: &String| after.iter().flat_map(|it| it.packs()).any(|it| it.stem == *stem);
-        for pack in before.iter().flat_map(|it| it.packs()).filter(|it| !is_kept(&it.stem)) {
-            self.sweeper.spare(&pack.stem, FRESH_FOR);
-        }
-        OpenPacks::write(&self.workshop.bucket, table, [before, after]).await
     }
 
     /// The index of `table`. A large one is read whole only now and then, so that damage to it is noticed.
@@ -285,7 +239,7 @@ impl<K: Maker> Packer<K> {
         &self,
         snapshot: &Snapshot,
         index: &Index<K::Manifest>,
-        swept: &Swept<K::Manifest>,
+        swept: &Swept,
     ) -> apiary_table::Result<(Index<K::Manifest>, Option<Duration>)> {
         let is_intact = swept.missing.is_empty() && !swept.has_lost_members;
         let (views, reopened) = match self.closer.views(snapshot, index).await? {
@@ -327,7 +281,7 @@ impl<K: Maker> Packer<K> {
         for (group, pack) in due.into_iter().zip(made).rev() {
             if let Some(pack) = pack {
                 let members = row.drain(group.clone()).collect();
-                row.insert(group.start, Member::Pack(Pack { members, ..pack }));
+                row.insert(group.start, Member::from(Pack { members, ..pack }));
             }
         }
         let renewal = match is_idle {
@@ -411,7 +365,7 @@ impl<K: Maker> Packer<K> {
         packs: Vec<Pack<K::Manifest>>,
     ) -> Vec<Member<K::Manifest>> {
         let start = |member: &_| self.workshop.maker.span(snapshot, member).map(|span| span.start);
-        let packs = packs.into_iter().map(Member::Pack).filter(|pack| start(pack).is_some());
+        let packs = packs.into_iter().map(Member::from).filter(|pack| start(pack).is_some());
         let packs: Vec<_> = packs.collect();
         let packed: BTreeSet<_> = packs.iter().flat_map(Member::files).collect();
         let loose = files.iter().filter(|file| !packed.contains(file.key.as_str()));
