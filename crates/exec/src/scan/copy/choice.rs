@@ -21,7 +21,7 @@ pub const SLOWNESS_WITHOUT_A_DISK: u8 = 16;
 const MOST_FETCHED_ROWS: u64 = 8_000_000;
 /// With no more values of the first series column than this, Parquet has their rows in a few pages of each slice.
 const FEW_VALUES: usize = 8;
-/// Those pages take three requests or more for every slice. The copy has them in fewer, if the slices are this short.
+/// With slices this short, that holds for only one value. The copy has those of two in half the requests, and fewer bytes.
 const SHORT_SLICE_MICROS: i64 = 60_000_000;
 
 /// For each series column that a filter confines to a list of values, their hashes in order.
@@ -100,7 +100,8 @@ impl Selection {
             copied_rows += files[*number].rows as f64 * fraction;
             let has_short_slices =
                 files[*number].entry.slice_micros.is_some_and(|it| it <= SHORT_SLICE_MICROS);
-            match are_together && fraction == 1.0 && !has_short_slices {
+            let are_scattered = has_short_slices && first_named.is_some_and(|it| it.len() > 1);
+            match are_together && fraction == 1.0 && !are_scattered {
                 true => -1.0,
                 false => rows_in_time as f64 * SAVING - files[*number].rows as f64 * fraction,
             }

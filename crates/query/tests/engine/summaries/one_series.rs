@@ -134,8 +134,13 @@ async fn over_a_hundred_thousand_series_get_about_one_cell_each_and_their_latest
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn one_fields_rows_are_read_from_the_copy_where_they_lie_in_many_slices_of_a_minute() {
-    for (slice_minutes, asked_minutes, is_copy) in [(1, 15, true), (1, 3, false), (5, 15, false)] {
+async fn two_fields_rows_are_read_from_the_copy_where_they_lie_in_many_slices_of_a_minute() {
+    for (slice_minutes, fields, asked_minutes, is_copy) in [
+        (1, "7, 40", 15, true),
+        (1, "7", 15, false),
+        (1, "7, 40", 3, false),
+        (5, "7, 40", 15, false),
+    ] {
         let node = super::empty_farm().await;
         let rows = "INSERT INTO readings (ts, field, sensor, moisture)
                     SELECT to_timestamp_seconds(n / 600), n % 600 / 10, 's' || n % 600, n % 97
@@ -144,12 +149,12 @@ async fn one_fields_rows_are_read_from_the_copy_where_they_lie_in_many_slices_of
         super::compact_in_slices(&node, Some(0..1), Some(slice_minutes)).await;
         let sql = format!(
             "SELECT ts, sensor, moisture FROM readings
-             WHERE field = 7 AND ts < '1970-01-01T00:{asked_minutes:02}:00' ORDER BY 1, 2"
+             WHERE field IN ({fields}) AND ts < '1970-01-01T00:{asked_minutes:02}:00' ORDER BY 1, 2"
         );
         let plan = node.ask(&format!("EXPLAIN {sql}")).await.unwrap().concat();
         assert_eq!(plan.contains("series_copies=1"), is_copy, "{plan}");
         let rows = node.ask(&sql).await.unwrap();
-        assert_eq!(rows.len(), 600 * asked_minutes);
-        assert_eq!(rows, node.ask(&sql.replace("field =", "field % 100 =")).await.unwrap());
+        assert_eq!(rows.len(), 600 * asked_minutes * fields.split(',').count());
+        assert_eq!(rows, node.ask(&sql.replace("field IN", "field % 100 IN")).await.unwrap());
     }
 }
