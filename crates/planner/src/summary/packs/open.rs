@@ -7,6 +7,7 @@
 use std::borrow::Cow;
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use apiary_exec::scan::skipping;
 use apiary_table::{DataFile, Definition, Snapshot};
@@ -41,7 +42,10 @@ pub fn tiers<'a>(
     now: i64,
 ) -> Vec<(Tier, &'a DataFile)> {
     let table = snapshot.definition();
-    loose.retain(|file| file.sorted_layout(table).is_some());
+    loose.retain(|file| {
+        skipping::span(table, file).is_some_and(|span| !is_ahead(&span, now))
+            && file.sorted_layout(table).is_some()
+    });
     let is_settled = |file: &DataFile| is_in_a_cell(file, table) && file.summaries().is_some();
     let most_rows = loose.iter().filter(|it| is_settled(it)).map(|it| it.rows).max();
     let newest_ms = loose.iter().map(|it| it.uploaded_ms()).max().unwrap_or(0);
@@ -58,8 +62,7 @@ pub fn tiers<'a>(
         rooms.entry(tier).or_insert(0..MOST_FILES_OF_A_TIER).next()?;
         // A row that has no time can sort anywhere, so no merge of latest rows could drop it.
         let it = Summarised::any_file(file, table)?;
-        (it.is_complete(snapshot, &it.manifest.time_column) && !it.is_ahead_of(now))
-            .then_some((tier, file))
+        it.is_complete(snapshot, &it.manifest.time_column).then_some((tier, file))
     });
     Vec::from_iter(tiers).into_iter().rev().collect()
 }
@@ -67,7 +70,12 @@ pub fn tiers<'a>(
 /// Whether a plain `pack` may be in a cumulative one at `now`.
 pub fn can_accumulate(snapshot: &Snapshot, pack: &Pack, now: i64) -> bool {
     let pack = Summarised::pack(pack, snapshot.definition());
-    pack.is_some_and(|it| it.has_latest_by_series(snapshot) && !it.is_ahead_of(now))
+    pack.is_some_and(|it| it.has_latest_by_series(snapshot) && !is_ahead(&it.span, now))
+}
+
+/// Whether `span` has times from a clock that is wrong by more than any time zone. No question "until now" could use a pack of those.
+fn is_ahead(span: &Range<i64>, now: i64) -> bool {
+    span.end > now.saturating_add(Granularity::DAY.micros())
 }
 
 /// Whether a pack of this `kind` is made so often that it has nothing else. Making it needs no names of its members' files.
@@ -111,11 +119,6 @@ impl<'a> Summarised<'a> {
     fn has_latest_by_series(&self, snapshot: &Snapshot) -> bool {
         self.manifest.latest.is_some()
             && self.manifest.has_latest_by(&snapshot.definition().options.series)
-    }
-
-    /// Whether it has rows from a clock that is wrong by more than any time zone. No question "until now" could use a pack of those.
-    fn is_ahead_of(&self, now: i64) -> bool {
-        self.span.end > now.saturating_add(Granularity::DAY.micros())
     }
 }
 

@@ -160,3 +160,38 @@ impl<K, V: Clone> ByAddress<K, V> {
         value
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use datafusion::prelude::{SessionConfig, SessionContext};
+    use serde_json::json;
+
+    use super::*;
+
+    fn pack(kind: serde_json::Value, members: Vec<Member>) -> Pack {
+        let manifest = crate::summary::Manifest::empty("ts".into(), vec![], vec![], None);
+        let pack = json!({ "stem": "", "made_ms": 0, "manifest": manifest, "span": 0..1, "kind": kind, "members": [] });
+        serde_json::from_value::<Pack>(pack).unwrap().with_members(members)
+    }
+
+    #[test]
+    fn an_index_with_other_open_packs_shares_the_places_of_the_plain_ones() {
+        let config = SessionConfig::new().with_extension(Arc::new(KnownPlaces::default()));
+        let session = SessionContext::new_with_config(config).state();
+        let files = |names: &str| Vec::from_iter(names.chars().map(|it| Member::File(it.into())));
+        let [first, second] = ["abc", "de"].map(|names| pack(json!("plain"), files(names)));
+        let places = |later: Vec<Member>| {
+            let members = [vec![first.clone().into()], later].concat();
+            let index =
+                apiary_upkeep::packs::Index(vec![pack(json!({ "cumulative": "young" }), members)]);
+            Places::of(&Arc::new(index), &session)
+        };
+        let before = places(files("x"));
+        // A plain pack that comes after a file has its places among the later ones.
+        let after = places([files("yz"), vec![second.into()]].concat());
+        assert!(Arc::ptr_eq(&before.first, &after.first));
+        let below = Vec::from_iter(after.tops[0].below.iter().map(|it| it.places.clone()));
+        assert_eq!((below, after.count()), (vec![0..3, 5..7], 7));
+        assert_eq!((after.first.by_key["c"], after.by_key["z"], after.by_key["e"]), (2, 4, 6));
+    }
+}
