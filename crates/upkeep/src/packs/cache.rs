@@ -27,7 +27,7 @@ const MOST_TABLES: usize = 1024;
 #[derive(Debug)]
 pub struct Packs<M> {
     bucket: Bucket,
-    fan_in: usize,
+    pace: Pace,
     tables: Mutex<BTreeMap<TableName, Arc<Entry<M>>>>,
 }
 
@@ -94,7 +94,7 @@ impl<M> Index<M> {
 impl<M: Manifest + 'static> Packs<M> {
     /// For tables that are packed at `pace`.
     pub fn new(bucket: Bucket, pace: Pace) -> Self {
-        Packs { bucket, fan_in: pace.fan_in, tables: Mutex::default() }
+        Packs { bucket, pace, tables: Mutex::default() }
     }
 
     fn entry(&self, table: &TableName) -> Arc<Entry<M>> {
@@ -171,7 +171,7 @@ impl<M: Manifest + 'static> Packs<M> {
     /// The index of each of `snapshots` that is large enough to have one, with its open packs on top.
     pub async fn of(&self, snapshots: Vec<&Snapshot>) -> Indexes<M> {
         let indexes = snapshots.into_iter().map(|snapshot| async move {
-            let (table, is_needless) = (snapshot.name(), snapshot.files().len() < self.fan_in);
+            let (table, is_needless) = (snapshot.name(), snapshot.files().len() < self.pace.fan_in);
             let entry = self.entry(table);
             let is_unknown = {
                 let mut known = entry.known.lock();
@@ -184,7 +184,11 @@ impl<M: Manifest + 'static> Packs<M> {
             if is_unknown {
                 self.refresh_one(table, &entry).await.ok();
             }
-            (!is_needless).then(|| (table.clone(), Arc::clone(&entry.known.lock().index)))
+            // The open packs that were read long ago may have been deleted since.
+            let (known, env) = (entry.known.lock(), self.bucket.env());
+            let is_recent = known.checked_at.is_some_and(|at| env.since(at) <= self.pace.grace);
+            let index = if is_recent { &known.index } else { &known.stored.index };
+            (!is_needless).then(|| (table.clone(), Arc::clone(index)))
         });
         join_all(indexes).await.into_iter().flatten().collect()
     }

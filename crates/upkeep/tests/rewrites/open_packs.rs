@@ -210,6 +210,17 @@ async fn a_replaced_pack_outlives_its_readers_and_is_then_collected() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn open_packs_that_were_read_so_long_ago_that_they_may_be_gone_are_not_used() {
+    let (store, node, _upkeep) = tended().await;
+    let (packs, snapshot) = (Packs::new(store.connect().0, Pace::default()), node.snapshot().await);
+    index_of(&packs, &node).await;
+    for (idle, files) in [(200, 11), (200, 8)] {
+        sleep(seconds(idle)).await;
+        assert_eq!(files_of_tops(&packs.of(vec![&snapshot]).await[&readings()]), [files]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn an_open_pack_whose_part_is_lost_is_made_again() {
     let (store, node, _upkeep) = tended().await;
     let lost = on_a_new_node(&store, &node).await.0[0].key(0);
