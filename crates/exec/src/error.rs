@@ -14,6 +14,7 @@ use datafusion::sql::sqlparser::parser::ParserError;
 use datafusion::sql::sqlparser::tokenizer::Location;
 
 const MAX_MESSAGE_BYTES: usize = 4096;
+const MISSED_BRACKET: &str = "missed-bracket";
 
 /// The result of anything that the engine does.
 pub type Result<T> = std::result::Result<T, Error>;
@@ -87,6 +88,8 @@ pub enum Retry {
     WithoutPartials,
     /// The statement was planned on the columns that its transaction had last seen, and the table has others now.
     NewColumns,
+    /// A quantile was not where it had been estimated to be, or too many values were.
+    WithoutEstimates,
 }
 
 /// An error on its way from the worker to the node. Unlike a stored one, it keeps all its fields.
@@ -159,6 +162,11 @@ impl Error {
         Error::new(ErrorKind::Overloaded, message).with_retry(Retry::NewColumns)
     }
 
+    pub fn missed_bracket() -> Error {
+        let message = "a quantile was not among the values that had been kept";
+        Error::new(ErrorKind::Internal, message).with_retry(Retry::WithoutEstimates)
+    }
+
     pub(crate) fn cut_short() -> Error {
         let message = "the node is busy: the query must wait for its turn";
         Error::new(ErrorKind::Overloaded, message).with_retry(Retry::CutShort)
@@ -197,12 +205,18 @@ impl Error {
 
     /// All but its message, for a task to tell the node that waits for it.
     pub fn code(&self) -> String {
+        if *self == Error::missed_bracket() {
+            return MISSED_BRACKET.to_owned();
+        }
         let code = (self.kind, self.lost_summary(), self.may_be_of_the_plan());
         serde_json::to_string(&code).expect("it is plain data")
     }
 
     /// The reverse of [`Error::code`].
     pub fn from_code(code: &str, message: &str) -> Error {
+        if code == MISSED_BRACKET {
+            return Error::missed_bracket();
+        }
         let (kind, lost_summary, may_be_of_the_plan) =
             serde_json::from_str(code).unwrap_or((ErrorKind::Internal, None, false));
         let retry = match lost_summary {

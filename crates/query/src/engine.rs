@@ -206,7 +206,7 @@ impl Engine {
             let run = |permit| self.attempt(&request, &rewrites, attempt.is_first, long, permit);
             let error = match client.serve(attempt.class, &request.sql, run).await {
                 Ok(answer) => return Ok(self.noting_failed_rewrites(answer, &rewrites)),
-                Err(error) => rewrites.blame_partials(error),
+                Err(error) => rewrites.blame_size(error),
             };
             attempt.reads_partials = rewrites.allows(Rewrite::KeptPartials);
             attempt.has_joined = rewrites.has_joined();
@@ -220,6 +220,10 @@ impl Engine {
                 }
                 Preparation::ForgoPartials => {
                     rewrites.forgo(Rewrite::KeptPartials);
+                    rewrites.abandon_job();
+                }
+                Preparation::ForgoEstimates => {
+                    rewrites.forgo(Rewrite::Estimates);
                     rewrites.abandon_job();
                 }
                 Preparation::DiscardPack(key) => {

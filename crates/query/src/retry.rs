@@ -28,6 +28,7 @@ pub(crate) struct Attempt {
     pub(crate) reads_partials: bool,
     /// Whether it waited for a job that another attempt had planned.
     pub(crate) has_joined: bool,
+    may_estimate: bool,
     changes_of_versions: usize,
     reruns: usize,
 }
@@ -40,6 +41,8 @@ pub(crate) enum Preparation {
     DiscardPartial(Arc<str>),
     /// Keep no partial results, and read none.
     ForgoPartials,
+    /// Find the brackets of quantiles by reading their rows.
+    ForgoEstimates,
     /// Discard this pack. The summaries that it was made of are read instead.
     DiscardPack(Arc<str>),
     /// Have this summary rebuilt in the background. Raw rows are read instead.
@@ -59,6 +62,7 @@ impl Attempt {
         reads_summaries: true,
         reads_partials: true,
         has_joined: false,
+        may_estimate: true,
         changes_of_versions: 0,
         reruns: 0,
     };
@@ -85,6 +89,10 @@ impl Attempt {
             Retry::Outlasted if self.changes_of_versions < MOST_CHANGES_OF_VERSIONS => {
                 next.changes_of_versions += 1;
                 Preparation::LookForRecordedAnswer
+            }
+            Retry::WithoutEstimates if self.may_estimate || self.has_joined => {
+                next.may_estimate = false;
+                Preparation::ForgoEstimates
             }
             Retry::JobLostResult => Preparation::AbandonJob,
             _ if error.may_fit_alone() && self.class != Class::Alone => {

@@ -51,6 +51,8 @@ pub enum Rewrite {
     LowMemoryAggregates,
     /// Cutting the plan into stages for the swarm.
     Stages,
+    /// Keeping only the values that are near where summaries put a quantile.
+    Estimates,
 }
 
 /// The optional rewrites of one statement, over all attempts to run it. Clones share everything.
@@ -279,15 +281,17 @@ impl Rewrites {
         self.0.lock().abandoned_jobs
     }
 
-    /// `error`, unless it says that a plan which keeps partial results is too large. Those are kept by period,
-    /// and so can have many times the groups that the query has.
-    pub fn blame_partials(&self, error: Error) -> Error {
-        match (error.kind(), error.retry()) {
-            (ErrorKind::TooLarge, None)
-                if self.has_used(Rewrite::KeptPartials) && self.allows(Rewrite::KeptPartials) =>
-            {
-                Error::new(ErrorKind::Overloaded, error.to_string())
-                    .with_retry(Retry::WithoutPartials)
+    /// `error`, unless it says that a plan is too large which may be so for a rewrite. Partial results are kept by period,
+    /// and so can have many times the groups that the query has. An estimated bracket can have more values than was thought.
+    pub fn blame_size(&self, error: Error) -> Error {
+        let suspects = [
+            (Rewrite::KeptPartials, Retry::WithoutPartials),
+            (Rewrite::Estimates, Retry::WithoutEstimates),
+        ];
+        let suspect = suspects.into_iter().find(|it| self.has_used(it.0) && self.allows(it.0));
+        match (error.kind(), error.retry(), suspect) {
+            (ErrorKind::TooLarge, None, Some((_, retry))) => {
+                Error::new(ErrorKind::Overloaded, error.to_string()).with_retry(retry)
             }
             _ => error,
         }
@@ -296,7 +300,7 @@ impl Rewrites {
     /// A write's refusal is recorded as the end of every attempt with its id. So if `error` is about
     /// to be followed by an attempt without some rewrites, it must not be taken for one.
     pub fn withhold_refusal(&self, error: Error) -> Error {
-        let error = self.blame_partials(error);
+        let error = self.blame_size(error);
         let state = &mut *self.0.lock();
         if !state.suspects(&error).is_empty() {
             return Error::of_the_plan(ErrorKind::Internal, error.to_string());

@@ -9,7 +9,7 @@ use datafusion::logical_expr::LogicalPlan;
 use super::pre_evaluation::{self, Phase};
 use super::summaries::{self, Report, partials};
 use super::{
-    Planning, Refined, as_of, first_of_key, group_constants, ranked_limit, single_value,
+    Planning, Refined, as_of, first_of_key, group_constants, low_memory, ranked_limit, single_value,
     time_differences,
 };
 
@@ -47,9 +47,18 @@ impl Planning {
         if let Some(plan) = self.apply(Rewrite::Summaries, ("equality", &name), find).await? {
             refined.plan = plan;
         }
-        // This comes last, since it is for what nothing else could spare.
+        // These come last, since they are for what nothing else could spare.
         let keep = partials::rewrite(self, packs, &refined.plan, &mut refined.summaries);
         if let Some(plan) = self.apply(Rewrite::KeptPartials, ("partials", &name), keep).await? {
+            refined.plan = plan;
+        }
+        let confine = low_memory::with_estimated_brackets(self, packs, &refined.plan);
+        if let Some(plan) = self.apply(Rewrite::Estimates, ("brackets", &name), confine).await? {
+            refined.plan = plan;
+        }
+        let (step, passes) =
+            (("passes", &*name), low_memory::with_small_groups_in_two_passes(self, packs, &refined.plan));
+        if let Some(plan) = self.apply(Rewrite::LowMemoryAggregates, step, passes).await? {
             refined.plan = plan;
         }
         Ok(refined)

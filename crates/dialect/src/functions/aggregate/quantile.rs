@@ -115,6 +115,7 @@ pub(super) fn tally_bytes(tally: &HashMap<u64, u64>) -> usize {
 }
 
 const CHUNK_VALUES: usize = 16;
+const INFINITIES: [f64; 2] = [f64::NEG_INFINITY, f64::INFINITY];
 
 fn with_one_nan(value: f64) -> f64 {
     if value.is_nan() { f64::NAN } else { value }
@@ -131,20 +132,21 @@ const FIRST_CHECKED_VALUES: usize = 1 << 16;
 const SAMPLE_BITS: u32 = 7;
 
 /// A list of this length is counted in any case, since only a table declares its memory before it grows.
-const MOST_LISTED_VALUES: usize = 1 << 19;
+const MOST_LISTED_VALUES: usize = 1 << 21;
 
 #[derive(Debug, Default)]
 struct Tally {
     /// How often each value came, by its bits.
     counted: HashMap<u64, u64>,
-    /// Values that came once each, and are not among those. This takes a third of the room, and no search.
+    /// Values that came once each, and are not among those. This takes a third of the room, and no search. None is
+    /// infinite, as nearly all are of values that have been confined to a bracket.
     listed: Vec<f64>,
 }
 
 impl Tally {
     #[inline]
     fn add(&mut self, value: f64, count: u64) {
-        if count == 1 && !self.listed.is_empty() {
+        if count == 1 && !self.listed.is_empty() && !value.is_infinite() {
             let next_check = self.next_check();
             self.listed.push(value);
             if self.listed.len() == next_check {
@@ -159,14 +161,15 @@ impl Tally {
         }
     }
 
-    /// Of values that have been clamped to a bracket only two repeat, but those are nearly all of the rows.
     #[cold]
     fn list_unless_repeated(&mut self) {
+        let can_list = |bits: &u64| !f64::from_bits(*bits).is_infinite();
+        let counts = || self.counted.iter().filter(|it| can_list(it.0)).map(|(_, count)| *count);
         if self.listed.is_empty()
-            && self.counted.values().filter(|&&it| it > 1).count() <= 4
-            && self.counted.values().sum::<u64>() < 2 * TRIAL_VALUES as u64
+            && counts().filter(|&it| it > 1).count() <= 4
+            && counts().sum::<u64>() < 2 * TRIAL_VALUES as u64
         {
-            let single = self.counted.extract_if(|_, count| *count == 1);
+            let single = self.counted.extract_if(|bits, count| *count == 1 && can_list(bits));
             self.listed.extend(single.map(|(bits, _)| f64::from_bits(bits)));
             self.counted.shrink_to_fit();
         }
@@ -193,16 +196,19 @@ impl Tally {
         }
     }
 
-    /// The bits of each value and its count. A value may come more than once. Those that were counted are
-    /// sorted if that takes little memory, since tasks then upload only the differences between them.
-    fn into_pairs(self) -> impl Iterator<Item = (u64, u64)> {
+    /// The bits of each value and its count. A value may come more than once. Those that were counted, and those
+    /// of a bracket, are sorted if that takes little memory, since tasks then upload only the differences between them.
+    fn into_pairs(mut self) -> impl Iterator<Item = (u64, u64)> {
+        if INFINITIES.iter().any(|it| self.counted.contains_key(&it.to_bits())) {
+            self.listed.sort_unstable_by_key(|it| it.to_bits());
+        }
         let mut counted = self.counted.into_iter();
         let mut sorted = Vec::from_iter(counted.by_ref().take(LARGE_TALLY));
         sorted.sort_unstable_by_key(|(bits, _)| *bits);
         self.listed.into_iter().map(|it| (it.to_bits(), 1)).chain(sorted).chain(counted)
     }
 
-    /// Values that have been clamped to a bracket are nearly all one of its two ends, and those of a
+    /// Values that have been confined to a bracket are nearly all one of the two infinities, and those of a
     /// sensor at rest are alike. So the last two values are counted apart, a chunk at a time.
     fn add_all(&mut self, values: &[f64]) {
         let mut recent = [(0, 0); 2];
@@ -226,8 +232,11 @@ impl Tally {
     }
 
     fn add_each(&mut self, values: &[f64]) {
+        let is_for_the_list = !self.listed.is_empty()
+            && self.listed.len() + values.len() < self.next_check()
+            && !values.iter().fold(false, |any, it| any | it.is_infinite());
         let values = values.iter().map(|&value| with_one_nan(value));
-        match !self.listed.is_empty() && self.listed.len() + values.len() < self.next_check() {
+        match is_for_the_list {
             true => self.listed.extend(values),
             false => values.for_each(|value| self.add(value, 1)),
         }

@@ -155,32 +155,38 @@ pub(super) fn end_of(brackets: Expr, number: usize, end: usize) -> Expr {
     array_element(brackets, lit((2 * number + end + 1) as i64))
 }
 
-/// Each of the doubles `values`, or the nearer of the places `low` and `high` if it lies outside. If
+/// Each of the doubles `values`, or the infinity on its side if it lies outside the places `low` and `high`. If
 /// those are NULL it stays as it is.
-pub(super) fn clamp(values: Expr, low: Expr, high: Expr) -> Expr {
-    ScalarUDF::from(Clamp(Signature::any(3, Volatility::Immutable))).call(vec![values, low, high])
+pub(super) fn confine(values: Expr, low: Expr, high: Expr) -> Expr {
+    ScalarUDF::from(Confine(Signature::any(3, Volatility::Immutable))).call(vec![values, low, high])
 }
 
 #[inline]
-fn clamp_all(ends: [Place; 2], values: &mut [f64]) {
+fn confine_all(ends: [Place; 2], values: &mut [f64]) {
     let [low, high] = ends.map(value_at);
     // The processor's comparisons take a vector at a time, and agree with the total order but for these.
     if [low, high].iter().any(|end| *end == 0.0 || end.is_nan()) {
-        values.iter_mut().for_each(|it| *it = value_at(place(*it).max(ends[0]).min(ends[1])));
+        for value in values {
+            match place(*value) {
+                it if it < ends[0] => *value = f64::NEG_INFINITY,
+                it if it > ends[1] => *value = f64::INFINITY,
+                _ => {}
+            }
+        }
         return;
     }
     for value in values {
-        let raised = if *value < low { low } else { *value };
-        *value = if raised < high { raised } else { high };
+        let unless_low = if *value < low { f64::NEG_INFINITY } else { *value };
+        *value = if unless_low <= high { unless_low } else { f64::INFINITY };
     }
 }
 
 #[derive(Debug, PartialEq, Eq, Hash)]
-struct Clamp(Signature);
+struct Confine(Signature);
 
-impl ScalarUDFImpl for Clamp {
+impl ScalarUDFImpl for Confine {
     fn name(&self) -> &str {
-        "clamp"
+        "confine"
     }
 
     fn signature(&self) -> &Signature {
@@ -196,24 +202,24 @@ impl ScalarUDFImpl for Clamp {
         let (values, lows, highs) = (values?, lows?, highs?);
         let (values, has_bracket) = (values.as_primitive::<Float64Type>(), lows.nulls());
         let [lows, highs] = [&lows, &highs].map(|it| &it.as_primitive::<UInt64Type>().values()[..]);
-        let mut clamped = values.values().to_vec();
-        let mut clamp_rows = |(start, end)| {
+        let mut confined = values.values().to_vec();
+        let mut confine_rows = |(start, end)| {
             let (values, lows, highs) =
-                (&mut clamped[start..end], &lows[start..end], &highs[start..end]);
+                (&mut confined[start..end], &lows[start..end], &highs[start..end]);
             match Runs::of(lows).zip(Runs::of(highs)) {
                 Some((by_low, by_high)) => (by_low.split_by(&by_high).ranges()).for_each(|run| {
-                    clamp_all([lows[run.start], highs[run.start]], &mut values[run])
+                    confine_all([lows[run.start], highs[run.start]], &mut values[run])
                 }),
                 None => (0..values.len())
-                    .for_each(|row| clamp_all([lows[row], highs[row]], &mut values[row..=row])),
+                    .for_each(|row| confine_all([lows[row], highs[row]], &mut values[row..=row])),
             }
         };
         match has_bracket {
-            Some(rows) => rows.valid_slices().for_each(clamp_rows),
-            None => clamp_rows((0, values.len())),
+            Some(rows) => rows.valid_slices().for_each(confine_rows),
+            None => confine_rows((0, values.len())),
         }
-        let clamped = Float64Array::new(clamped.into(), values.nulls().cloned());
-        Ok(ColumnarValue::Array(Arc::new(clamped)))
+        let confined = Float64Array::new(confined.into(), values.nulls().cloned());
+        Ok(ColumnarValue::Array(Arc::new(confined)))
     }
 }
 

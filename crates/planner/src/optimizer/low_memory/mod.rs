@@ -2,16 +2,18 @@
 //!
 //! `median` and `count(DISTINCT ...)` keep each different value of a group in one thread's memory.
 //! For a sensor's readings, which repeat, nothing is quicker. For a billion timestamps it cannot be
-//! done, so these aggregates have a second plan, which reads its input more than once instead:
+//! done, so these aggregates have a second plan, which may read its input more than once instead:
 //!
-//! - a [`quantile`] is first bracketed, and then only the values inside the bracket are told apart;
+//! - a [`quantile`] is first bracketed, by summaries or by a pass, and then only the values inside the bracket are told apart;
 //! - [`distinct`] values become groups, which are spread over nodes and spill like any others.
 //!
 //! Both plans give the same answer, so a wrong guess at which is needed costs only time or a refusal.
 
 mod bracket;
 mod distinct;
+mod estimate;
 mod histogram;
+mod one_pass;
 mod quantile;
 
 use std::sync::Arc;
@@ -30,6 +32,7 @@ use parquet::basic::Encoding;
 use super::repeatable::{has_subquery, is_repeatable};
 use crate::catalog::PinnedTable;
 
+pub(super) use self::one_pass::{with_estimated_brackets, with_small_groups_in_two_passes};
 pub use self::quantile::are_brackets;
 
 type Rule<'a> = &'a dyn Fn(&Aggregate) -> Result<Option<LogicalPlan>>;
@@ -92,11 +95,12 @@ fn rewrite_by(
         };
         plan = plan.transform_data(|plan| plan.transform_up_deep(apply))?;
     }
-    if !plan.transformed {
-        return Ok(None);
-    }
+    plan.transformed.then(|| optimised_again(state, plan.data)).transpose()
+}
+
+fn optimised_again(state: &SessionState, plan: LogicalPlan) -> Result<LogicalPlan> {
     let refreshed = |node: LogicalPlan| node.recompute_schema().map(Transformed::yes);
-    session::optimize_again(state, plan.data.transform_up(refreshed)?.data).map(Some)
+    session::optimize_again(state, plan.transform_up(refreshed)?.data)
 }
 
 /// Whether some aggregate of `plan` keeps values that are not known to repeat.

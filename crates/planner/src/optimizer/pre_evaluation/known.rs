@@ -29,7 +29,7 @@ use crate::optimizer::{Planning, Refined};
 
 /// They are held in the plan, and go with it to every task.
 pub(super) const MOST_ROWS: usize = 16_384;
-const MOST_BYTES: usize = 512 << 10;
+pub(crate) const MOST_BYTES: usize = 512 << 10;
 
 /// The rows of `part` as an Arrow stream, unless they are too many, hold lists, or are heavy work.
 pub(super) async fn run(
@@ -51,13 +51,17 @@ pub(super) async fn run(
     let keys = rows.columns().iter().map(|it| SortColumn { values: Arc::clone(it), options: None });
     let order = lexsort_to_indices(&Vec::from_iter(keys), None);
     let rows = order.and_then(|order| take_record_batch(&rows, &order)).unwrap_or(rows);
-    let mut stream = StreamWriter::try_new(Vec::new(), rows.schema_ref())?;
-    stream.write(&rows)?;
-    Ok(Some((stream.into_inner()?, summaries)).filter(|(stream, _)| stream.len() <= MOST_BYTES))
+    Ok(Some((encode(&rows)?, summaries)).filter(|(stream, _)| stream.len() <= MOST_BYTES))
 }
 
-/// The rows in a `stream` that [`run`] made, in the types of `schema`. Columns are named by number.
-pub(super) fn decode(stream: &[u8], schema: &DFSchema) -> Result<RecordBatch> {
+pub(crate) fn encode(rows: &RecordBatch) -> Result<Vec<u8>> {
+    let mut stream = StreamWriter::try_new(Vec::new(), rows.schema_ref())?;
+    stream.write(rows)?;
+    Ok(stream.into_inner()?)
+}
+
+/// The rows in a `stream` that [`encode`] made, in the types of `schema`. Columns are named by number.
+pub(crate) fn decode(stream: &[u8], schema: &DFSchema) -> Result<RecordBatch> {
     let reader = StreamReader::try_new(stream, None)?;
     let rows = concat_batches(&reader.schema(), &reader.collect::<Result<Vec<_>, _>>()?)?;
     let fields =
@@ -70,11 +74,9 @@ pub(super) fn decode(stream: &[u8], schema: &DFSchema) -> Result<RecordBatch> {
 }
 
 /// A plan that yields `rows` as the columns of `schema`.
-pub(super) fn plan(schema: &DFSchema, rows: RecordBatch) -> Result<LogicalPlan> {
+pub(crate) fn plan(schema: &DFSchema, rows: RecordBatch) -> Result<LogicalPlan> {
     // Plans are compared, and printed for keys, without regard to what their tables hold.
-    let mut stream = StreamWriter::try_new(Vec::new(), rows.schema_ref())?;
-    stream.write(&rows)?;
-    let digest = blake3::hash(&stream.into_inner()?).to_hex();
+    let digest = blake3::hash(&encode(&rows)?).to_hex();
     let name = TableReference::bare(format!("{} rows {}", rows.num_rows(), &digest[..32]));
     let scan = LogicalPlanBuilder::scan(name, provider_as_source(Arc::new(KnownRows(rows))), None)?;
     let columns = scan.schema().columns().into_iter().zip(schema.iter());

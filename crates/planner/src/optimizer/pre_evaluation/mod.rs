@@ -17,7 +17,7 @@
 
 mod inequality;
 mod keys;
-mod known;
+pub(super) mod known;
 mod parts;
 pub(super) mod periods;
 

@@ -24,6 +24,7 @@ mod lineage;
 mod narrowing;
 mod needs;
 pub mod partials;
+pub(crate) mod preview;
 mod probe;
 mod ranks;
 mod readings;

@@ -17,6 +17,7 @@ mod old_tables;
 mod one_series;
 mod packs;
 mod partials;
+mod quantiles;
 mod questions;
 mod restatements;
 mod shards;
