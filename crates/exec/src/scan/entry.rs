@@ -17,6 +17,7 @@ pub(super) const SLICES: usize = 16;
 pub(super) const PAGES: usize = 8;
 /// However large a row group is, one series is taken to be in pages of no more rows than this.
 const ROWS_AROUND_A_SERIES: u64 = 16 << 10;
+const ROWS_IN_A_PAGE_OF_A_COPY: u64 = 8 << 10;
 
 const MINUTE_MICROS: i64 = 60_000_000;
 
@@ -88,6 +89,29 @@ impl Entry {
         let slices = times.map(|it| it.within(&span).widened(slice).micros() / slice as u64);
         let of_one = rows_in(rows, &span, slice as u64).div_ceil(PAGES as u64);
         slices.sum::<u64>() * of_one.min(ROWS_AROUND_A_SERIES)
+    }
+
+    /// Likewise for the pages of its copy, if that is in order of the `column` that names those series.
+    pub(super) fn rows_of_copy<'a>(
+        &self,
+        rows: u64,
+        column: &str,
+        times: impl Iterator<Item = &'a Stretches>,
+    ) -> Option<u64> {
+        let (copy, span) = (self.copy.as_ref().filter(|it| it.column == column)?, self.span()?);
+        let of_one = (rows / u64::from(copy.values).max(1)).max(ROWS_IN_A_PAGE_OF_A_COPY);
+        Some(rows.min(times.filter(|it| it.touches(&span)).count() as u64 * of_one))
+    }
+
+    /// The fewer of those two.
+    pub(super) fn fewest_rows_by_series<'a>(
+        &self,
+        rows: u64,
+        column: &str,
+        times: impl Iterator<Item = &'a Stretches> + Clone,
+    ) -> u64 {
+        let of_copy = self.rows_of_copy(rows, column, times.clone());
+        self.rows_by_series(rows, times).min(of_copy.unwrap_or(u64::MAX))
     }
 
     fn slice(&self, span: &Range<i64>) -> i64 {

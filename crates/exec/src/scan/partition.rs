@@ -28,7 +28,7 @@ use parquet::arrow::arrow_reader::{RowSelection, RowSelector};
 use parquet::arrow::{ProjectionMask, parquet_column};
 use tokio::sync::{Semaphore, mpsc};
 
-use super::copy::{self, NamedSeries};
+use super::copy::{self, NamedSeries, TimedSeries};
 use super::decode::{Decoder, LastDictionary, Window};
 use super::pages::WantedValues;
 use super::portion::Overlap;
@@ -88,6 +88,7 @@ pub(super) struct Partition {
     pruners: Option<Pruners>,
     wanted_values: WantedValues,
     pub(super) named: NamedSeries,
+    pub(super) timed: Option<TimedSeries>,
     pub(super) program: Program,
     /// One for each of its [columns](Partition::columns).
     pub(super) last_dictionaries: Vec<Arc<LastDictionary>>,
@@ -263,6 +264,7 @@ impl Partition {
             pruners: Pruners::of(&selection),
             wanted_values: WantedValues::of(selection.predicate.as_ref()),
             named: NamedSeries::of(&selection),
+            timed: TimedSeries::of(&selection),
             program: Program::new(&selection)?,
             last_dictionaries: (0..columns).map(|_| Arc::default()).collect(),
             top_k_pruning: selection

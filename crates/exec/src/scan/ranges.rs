@@ -75,8 +75,13 @@ impl InRanges {
     }
 
     /// The times of each key. There are none if the test has no key.
-    pub(super) fn times_of_keys(&self) -> impl ExactSizeIterator<Item = &Stretches> {
+    pub(super) fn times_of_keys(&self) -> impl ExactSizeIterator<Item = &Stretches> + Clone {
         self.by_key.iter().map(|(_, times)| times)
+    }
+
+    /// The keys, in the same order.
+    pub(super) fn keys(&self) -> Option<ArrayRef> {
+        ScalarValue::iter_to_array(self.by_key.iter().map(|(key, _)| key.clone())).ok()
     }
 
     /// The times at which the outcome may change, for some key.

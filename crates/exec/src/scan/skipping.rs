@@ -42,25 +42,28 @@ pub fn rows_around(table: &Definition, file: &DataFile, times: &Stretches) -> u6
     Entry::of(table, file).rows_around(file.rows, times)
 }
 
-/// About how many rows are in the pages of `file` that have some series, each at its own `times`.
+/// About how many rows are in the pages of `file` or its copy that have some values of a series `column`, each at its own `times`.
 pub fn rows_by_series<'a>(
     table: &Definition,
     file: &DataFile,
-    times: impl Iterator<Item = &'a Stretches>,
+    column: &str,
+    times: impl Iterator<Item = &'a Stretches> + Clone,
 ) -> u64 {
-    Entry::of(table, file).rows_by_series(file.rows, times)
+    Entry::of(table, file).fewest_rows_by_series(file.rows, column, times)
 }
 
-/// The condition of `filter` that gives each value of a series column times of its own, if it has one.
+/// The condition of `filter` that gives each value of a series column times of its own, if it has one, and that column.
 pub(super) fn times_by_series<'a>(
     table: &Definition,
     filter: Option<&'a Arc<dyn PhysicalExpr>>,
-) -> Option<&'a InRanges> {
+) -> Option<(&'a InRanges, &'a str)> {
     let is_by_series = |columns: &[&str]| {
         matches!(columns, [time, key] if table.options.time_column.as_deref() == Some(time)
             && table.options.series.iter().any(|it| it == key))
     };
-    InRanges::among(filter?).find(|(_, columns)| is_by_series(columns)).map(|(test, _)| test)
+    InRanges::among(filter?)
+        .find(|(_, columns)| is_by_series(columns))
+        .map(|(test, columns)| (test, columns[1]))
 }
 
 /// About how many rows of `files` the statistics in their footers will show not to match `filter`,
@@ -77,8 +80,9 @@ pub fn rows_skipped(
     let in_time = sorted.iter().zip(rows_in_time(table, schema, &sorted, filter, portions));
     let by_series = times_by_series(table, filter);
     let skipped = in_time.map(|(file, read)| {
-        let most =
-            by_series.map_or(read, |it| file.entry.rows_by_series(file.rows, it.times_of_keys()));
+        let most = by_series.map_or(read, |(test, column)| {
+            file.entry.fewest_rows_by_series(file.rows, column, test.times_of_keys())
+        });
         file.rows - most.min(read * pages_read as u64 / PAGES as u64)
     });
     skipped.sum()

@@ -9,8 +9,8 @@ use datafusion::logical_expr::LogicalPlan;
 use super::pre_evaluation::{self, Phase};
 use super::summaries::{self, Report, partials};
 use super::{
-    Planning, Refined, as_of, first_of_key, group_constants, low_memory, ranked_limit, single_value,
-    time_differences,
+    Planning, Refined, as_of, first_of_key, group_constants, low_memory, ranked_limit,
+    single_value, time_differences,
 };
 
 impl Planning {
@@ -56,8 +56,10 @@ impl Planning {
         if let Some(plan) = self.apply(Rewrite::Estimates, ("brackets", &name), confine).await? {
             refined.plan = plan;
         }
-        let (step, passes) =
-            (("passes", &*name), low_memory::with_small_groups_in_two_passes(self, packs, &refined.plan));
+        let (step, passes) = (
+            ("passes", &*name),
+            low_memory::with_small_groups_in_two_passes(self, packs, &refined.plan),
+        );
         if let Some(plan) = self.apply(Rewrite::LowMemoryAggregates, step, passes).await? {
             refined.plan = plan;
         }

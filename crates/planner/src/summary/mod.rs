@@ -312,6 +312,16 @@ impl<'a> Summarised<'a> {
         })
     }
 
+    /// How many rows it stands for.
+    pub(crate) fn rows(&self, snapshot: &Snapshot) -> u64 {
+        match self.owner {
+            Owner::File(file) => file.rows,
+            Owner::Pack(pack) => {
+                pack.files().filter_map(|key| snapshot.file(key)).map(|it| it.rows).sum()
+            }
+        }
+    }
+
     /// Whether the ledger shows that each of its rows has a value in `column`.
     pub fn is_complete(&self, snapshot: &Snapshot, column: &str) -> bool {
         let has_no_null =

@@ -11,7 +11,7 @@ use datafusion::common::ScalarValue;
 use datafusion::physical_expr::utils::{Guarantee, LiteralGuarantee};
 
 use crate::scan::hands::Hands;
-use crate::scan::{ScanExec, ScanFile, Selection, Share, series_order, skipping};
+use crate::scan::{ScanExec, ScanFile, Selection, Share, Stretches, series_order, skipping};
 
 /// A row takes about this many times as many bytes in Parquet.
 const SAVING: f64 = 2.5;
@@ -22,9 +22,38 @@ const MOST_FETCHED_ROWS: u64 = 8_000_000;
 /// With no more values of the first series column than this, Parquet has their rows in a few pages.
 const FEW_VALUES: usize = 8;
 
+/// Opening a file costs about as much more than opening its copy as reading so many rows does.
+const ROWS_OF_A_TAIL: u64 = 32 << 10;
+
 /// For each series column that a filter confines to a list of values, their hashes in order.
 #[derive(Default)]
 pub(in crate::scan) struct NamedSeries(BTreeMap<String, Vec<u32>>);
+
+/// A series column whose values a filter gives times of their own, and the hashes of those in order, with their times.
+pub(in crate::scan) struct TimedSeries(String, Vec<(u32, Stretches)>);
+
+impl TimedSeries {
+    pub(in crate::scan) fn of(selection: &Selection) -> Option<TimedSeries> {
+        let table = selection.snapshot.as_ref()?.definition();
+        let (test, column) = skipping::times_by_series(table, selection.filter.as_ref())?;
+        let data_type = selection.table_schema.field_with_name(column).ok()?.data_type();
+        let keys = test.keys().filter(|it| it.data_type() == data_type)?;
+        let mut all =
+            Vec::from_iter(series_hashes(&keys).into_iter().zip(test.times_of_keys().cloned()));
+        all.sort_by_key(|(hash, _)| *hash);
+        Some(TimedSeries(column.to_owned(), all))
+    }
+
+    pub(super) fn is_of(&self, copy: &SeriesCopy) -> bool {
+        self.0 == copy.column
+    }
+
+    /// Those hashes that are wanted of `file`, if its `copy` is in order of them.
+    pub(super) fn hashes(&self, file: &ScanFile, copy: &SeriesCopy) -> Option<Vec<u32>> {
+        let span = file.entry.span().filter(|_| self.is_of(copy))?;
+        Some(self.1.iter().filter(|(_, times)| times.touches(&span)).map(|it| it.0).collect())
+    }
+}
 
 impl NamedSeries {
     pub(in crate::scan) fn of(selection: &Selection) -> NamedSeries {
@@ -82,10 +111,11 @@ impl Selection {
         let (table, named) = (snapshot.definition(), NamedSeries::of(self));
         let (filter, portions) = (self.filter.as_ref(), self.portions.as_deref());
         let in_time = skipping::rows_in_time(table, &self.table_schema, &copied, filter, portions);
-        // A copy cannot tell which pages have a series at one time, and Parquet can.
+        // A copy has a series for all of the file's time together, and Parquet for each slice.
         let by_series = skipping::times_by_series(table, filter);
         let in_time = copied.iter().zip(in_time).map(|(file, rows)| {
-            let most = by_series.map(|it| file.entry.rows_by_series(file.rows, it.times_of_keys()));
+            let most =
+                by_series.map(|(it, _)| file.entry.rows_by_series(file.rows, it.times_of_keys()));
             rows.min(most.unwrap_or(rows))
         });
         let first_named = table.options.series.first().and_then(|it| named.hashes(it));
@@ -96,10 +126,15 @@ impl Selection {
             let fraction = named.fraction_of(copy) * self.share_of(&copy.column).fraction();
             wanted_rows += rows_in_time;
             copied_rows += files[*number].rows as f64 * fraction;
-            match are_together && fraction == 1.0 {
+            let ScanFile { entry, rows, .. } = &files[*number];
+            let saving = match are_together && fraction == 1.0 {
                 true => -1.0,
-                false => rows_in_time as f64 * SAVING - files[*number].rows as f64 * fraction,
-            }
+                false => rows_in_time as f64 * SAVING - *rows as f64 * fraction,
+            };
+            let timed = by_series
+                .and_then(|(it, column)| entry.rows_of_copy(*rows, column, it.times_of_keys()));
+            let in_parquet = ROWS_OF_A_TAIL + if are_together { 0 } else { rows_in_time };
+            timed.map_or(saving, |it| saving.max(in_parquet as f64 - it as f64))
         };
         let savings = Vec::from_iter(copies.iter().zip(in_time).map(saving));
         // In series order, Parquet is read once for each pass, so the ends of a range are best left to the copies too.

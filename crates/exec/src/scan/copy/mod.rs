@@ -19,7 +19,7 @@ use futures::{FutureExt, StreamExt};
 use twox_hash::XxHash64;
 
 pub use self::choice::SLOWNESS_WITHOUT_A_DISK;
-pub(super) use self::choice::{NamedSeries, shared_by};
+pub(super) use self::choice::{NamedSeries, TimedSeries, shared_by};
 pub(super) use self::open::OpenCopy;
 use super::decode::Decoder;
 use super::partition::{Fetched, Held, Partition, Step, Unit, opening_bytes};
@@ -134,13 +134,14 @@ impl Partition {
         let (Part { file, copy, .. }, index) = (whole, &open.index);
         let (ours, named) =
             (self.selection.share_of(&copy.column), self.named.hashes(&copy.column));
+        let timed = self.timed.as_ref().and_then(|it| it.hashes(file, copy));
         let is_wanted = |&page: &usize| {
             let hashes = index.hashes_of(page);
             let has_one = |named: &[u32]| {
                 let next = named.get(named.partition_point(|hash| hash < hashes.start()));
                 next.is_some_and(|hash| hashes.contains(hash))
             };
-            ours.touches(hashes) && named.is_none_or(has_one)
+            ours.touches(hashes) && [named, timed.as_deref()].into_iter().flatten().all(has_one)
         };
         let most_rows = PART_ROWS.min(PART_BYTES * file.rows / copy.size_bytes);
         let (mut parts, mut last_rows) = (Vec::<Part>::new(), 0);
@@ -224,7 +225,8 @@ impl Partition {
         open: &OpenCopy,
         residue: &Residue,
     ) -> Option<Vec<usize>> {
-        self.named.hashes(&part.copy.column).is_none().then_some(())?;
+        let is_timed = self.timed.as_ref().is_some_and(|it| it.is_of(&part.copy));
+        (self.named.hashes(&part.copy.column).is_none() && !is_timed).then_some(())?;
         let is_named = |column: &Field| self.named.hashes(column.name()).is_some();
         let mut residue = self.program.conditions_on(residue, is_named)?;
         let ranges = self.ranges_to_fetch(part, open, &residue);

@@ -123,7 +123,8 @@ impl Group {
                 cells.retain(|it| it.bounds[0] <= high);
             } else {
                 low = middle + 1;
-                rows -= cells.extract_if(.., |it| it.bounds[1] < low).map(|it| it.rows).sum::<f64>();
+                rows -=
+                    cells.extract_if(.., |it| it.bounds[1] < low).map(|it| it.rows).sum::<f64>();
             }
         }
         low

@@ -98,7 +98,9 @@ async fn rewrite<Outcome: Future<Output = Result<Option<LogicalPlan>>>>(
     let walk = |replacement: &mut dyn FnMut(&Aggregate) -> Option<LogicalPlan>| {
         plan.clone().transform_down(|node| {
             let other = match &node {
-                LogicalPlan::Aggregate(it) if Quantiles::of(it)?.is_some() && can_read_again(it)? => {
+                LogicalPlan::Aggregate(it)
+                    if Quantiles::of(it)?.is_some() && can_read_again(it)? =>
+                {
                     replacement(it)
                 }
                 other if is_barred(other) => None,
@@ -220,9 +222,12 @@ async fn unrounded_reading(
     quantiles: &[&Quantile],
 ) -> Result<Option<String>> {
     let values = &quantiles[0].values;
-    let reading = preview.reading(values)?.filter(|_| quantiles.iter().all(|it| it.filter.is_none()));
+    let reading =
+        preview.reading(values)?.filter(|_| quantiles.iter().all(|it| it.filter.is_none()));
     let Some(reading) = reading else { return Ok(None) };
-    let Some((file, _)) = sample(&column(reading.clone()), &aggregate.input) else { return Ok(None) };
+    let Some((file, _)) = sample(&column(reading.clone()), &aggregate.input) else {
+        return Ok(None);
+    };
     let repeats = repeats(&*Reader::of(&planning.state.task_ctx())?, &file, &reading).await;
     Ok((repeats != Some(true)).then_some(reading))
 }
@@ -244,7 +249,8 @@ async fn brackets(
     }
     let keys = aggregate.group_expr.len();
     let (groups, firsts) = cells_by_group(&seen, keys)?;
-    let doubts = groups.iter().flat_map(|group| quantiles.iter().map(|it| group.doubt(it.fraction)));
+    let doubts =
+        groups.iter().flat_map(|group| quantiles.iter().map(|it| group.doubt(it.fraction)));
     let Some(doubts) = doubts.collect::<Option<Vec<_>>>() else { return Ok(None) };
     let affordable = most_kept / (2.0 * doubts.iter().sum::<f64>());
     if affordable < MARGINS[0] || groups.is_empty() {
@@ -257,7 +263,8 @@ async fn brackets(
     for (number, quantile) in quantiles.iter().enumerate() {
         let doubts = doubts.iter().skip(number).step_by(quantiles.len());
         let ends = groups.iter().zip(doubts);
-        let ends = Vec::from_iter(ends.map(|(it, doubt)| it.bracket(quantile.fraction, margin * doubt)));
+        let ends =
+            Vec::from_iter(ends.map(|(it, doubt)| it.bracket(quantile.fraction, margin * doubt)));
         let end = |end: usize| UInt64Array::from_iter_values(ends.iter().map(|it| it[end]));
         columns.extend([0, 1].map(|it| Arc::new(end(it)) as ArrayRef));
     }
@@ -333,7 +340,8 @@ impl ScalarUDFImpl for AreFinite {
 
     fn invoke_with_args(&self, call: ScalarFunctionArgs) -> Result<ColumnarValue> {
         for results in &call.args {
-            if !doubles(&results.to_array(call.number_rows)?)?.iter().flatten().all(f64::is_finite) {
+            if !doubles(&results.to_array(call.number_rows)?)?.iter().flatten().all(f64::is_finite)
+            {
                 return Err(Error::missed_bracket().into());
             }
         }

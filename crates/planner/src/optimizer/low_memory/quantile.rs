@@ -135,7 +135,8 @@ impl<'a> Quantiles<'a> {
         let narrows_twice = bracketed_rows / MOST_UPLOADED_GROUPS > large_group_rows;
         let pass = Pass { large_group_rows, expected_rows, is_coarse: narrows_twice };
         let keys = self.aggregate.group_expr.len();
-        let mut rows = self.joined(pass.brackets((self.rows()?, keys), &self.all)?, self.rows()?)?;
+        let mut rows =
+            self.joined(pass.brackets((self.rows()?, keys), &self.all)?, self.rows()?)?;
         if narrows_twice {
             let confined = Vec::from_iter(self.all.iter().map(Quantile::confined));
             rows = self.joined(pass.brackets((rows, keys), &confined)?, self.rows()?)?;

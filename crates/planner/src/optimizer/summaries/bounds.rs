@@ -9,6 +9,7 @@ use std::ops::Range;
 
 use apiary_exec::scan::Stretches;
 use apiary_exec::scan::ranges::InRanges;
+use arrow::datatypes::DataType;
 use datafusion::common::tree_node::Transformed;
 use datafusion::common::{Column, Result, ScalarValue};
 use datafusion::logical_expr::utils::conjunction;
@@ -32,15 +33,10 @@ pub(super) fn add(planner: &Planner, plan: LogicalPlan) -> Result<Transformed<Lo
     };
 
     let mut scan = trace.scan;
-    let time = || Expr::from(Column::new(Some(scan.table_name.clone()), &needs.time));
-    let at = |micros| ScalarValue::from(micros).cast_to(needs.time_field().data_type()).map(lit);
-    let mut bounds = Vec::new();
-    if passing.start > all.start {
-        bounds.push(time().gt_eq(at(passing.start)?));
-    }
-    if passing.end < all.end {
-        bounds.push(time().lt(at(passing.end)?));
-    }
+    let time = Expr::from(Column::new(Some(scan.table_name.clone()), &needs.time));
+    let start = if passing.start > all.start { passing.start } else { i64::MIN };
+    let end = if passing.end < all.end { passing.end } else { i64::MAX };
+    let bounds = within((time, needs.time_field().data_type()), &(start..end))?;
     let is_read = scan.projected_schema.has_column_with_unqualified_name(&needs.time);
     let Some(filter) = conjunction(bounds.clone()).filter(|_| is_read) else {
         return Ok(Transformed::no(plan));
@@ -48,6 +44,34 @@ pub(super) fn add(planner: &Planner, plan: LogicalPlan) -> Result<Transformed<Lo
     scan.filters.extend(bounds);
     let filter = Filter::try_new(filter, LogicalPlan::TableScan(scan).into())?;
     Ok(Transformed::yes(LogicalPlan::Filter(filter)))
+}
+
+/// The plain bounds that keep a `time` of this type within `range`. There is none for an end of all time.
+pub(super) fn within(
+    (time, data_type): (Expr, &DataType),
+    range: &Range<i64>,
+) -> Result<Vec<Expr>> {
+    let ends = [(range.start, i64::MIN, Operator::GtEq), (range.end, i64::MAX, Operator::Lt)];
+    let bound = |(micros, _, operator): (i64, i64, Operator)| {
+        Ok(binary_expr(time.clone(), operator, lit(ScalarValue::from(micros).cast_to(data_type)?)))
+    };
+    ends.into_iter().filter(|(micros, open, _)| micros != open).map(bound).collect()
+}
+
+/// Exactly the times that pass `filter`, if it is a plain bound on what `is_time` which some times fail.
+pub(super) fn plain_range(filter: &Expr, is_time: impl Fn(&Expr) -> bool) -> Option<Range<i64>> {
+    let Expr::BinaryExpr(BinaryExpr { left, op, right }) = filter else { return None };
+    let &ScalarValue::TimestampMicrosecond(Some(time), _) = right.as_literal()? else {
+        return None;
+    };
+    let range = match op {
+        Operator::Gt => time.checked_add(1)?..i64::MAX,
+        Operator::GtEq => time..i64::MAX,
+        Operator::Lt => i64::MIN..time,
+        Operator::LtEq => i64::MIN..time.checked_add(1)?,
+        _ => return None,
+    };
+    (is_time(left) && range != Stretches::ALL_TIME).then_some(range)
 }
 
 /// The range that the scan would read, and the range in which its conditions on time may hold.

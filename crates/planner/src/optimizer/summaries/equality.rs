@@ -23,7 +23,7 @@ use datafusion::logical_expr::{
 use super::cells::Cells;
 use super::cover::{Cover, Coverer};
 use super::lineage::{Trace, with_input};
-use super::narrowing::{self, Searched};
+use super::narrowing::{self, Searched, Step};
 use super::readings::{self, Cut};
 use super::series_times::SeriesTimes;
 use super::{Draft, Planner, Report, Rewritten};
@@ -89,32 +89,20 @@ impl Equality {
     }
 
     async fn search(&self, planning: &Planning, packs: &Indexes) -> Result<Option<SeriesTimes>> {
-        let query = |searched: &Searched, input: &LogicalPlan, bucket| {
-            self.cells_with_it(
-                &Planner::new(&planning.state, packs, &[]),
-                searched,
-                (input, bucket),
-            )
-        };
-        let searched = self.relaxed.clone().keyed_if_cheap(query, planning)?;
-        let query = |input: &LogicalPlan, bucket| query(&searched, input, bucket);
-        let Some(times) = searched.buckets(planning, query, u64::MAX).await? else {
+        let query = |step| self.cells_with_it(&Planner::new(&planning.state, packs, &[]), step);
+        let Some(times) = self.relaxed.buckets(planning, (query, &[]), None, u64::MAX).await?
+        else {
             return Ok(None);
         };
-        let (_, left) = times.rows(&planning.state, (&self.trace, &searched.time_field), "")?;
+        let (_, left) = times.rows(&planning.state, (&self.trace, &self.relaxed.time_field), "")?;
         Ok(left.beat_a_swarm().then_some(times))
     }
 
-    /// A plan for the `bucket` and key of each cell of `input` that may have the value.
-    fn cells_with_it(
-        &self,
-        planner: &Planner,
-        searched: &Searched,
-        (input, bucket): (&LogicalPlan, Expr),
-    ) -> Result<Draft> {
+    /// A plan for the bucket and key of each cell of a `step` that may have the value.
+    fn cells_with_it(&self, planner: &Planner, step: Step) -> Result<Draft> {
+        let (input, groups) =
+            (&step.rows, Vec::from_iter([step.bucket].into_iter().chain(step.key)));
         let (trace, mut needs) = planner.trace(input)?.expect("it was traced before");
-        let groups = [bucket].into_iter().chain(searched.key.clone().map(|(_, key)| key));
-        let groups = Vec::from_iter(groups);
         needs.wants_bands = true;
         needs.conditions_of(&trace)?;
         groups.iter().try_for_each(|it| needs.steady(&trace.resolve(it, input.schema())?))?;

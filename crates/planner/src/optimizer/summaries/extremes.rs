@@ -11,14 +11,8 @@
 //!
 //! becomes the same plan over a scan of a few buckets of time.
 //!
-//! A group's best *n* rows are in its best *n* buckets, taking each bucket by its best row: every
-//! bucket that is ahead of a row's own has a row that is ahead of it. None of the rows of the other
-//! buckets can be picked, and only the rest go down a level, to the raw rows. So the buckets are
-//! ranked first, by an ordinary aggregate that summaries answer. The scan then leaves in rows of
-//! other groups too, which does no harm: the plan above picks what it would have picked among all.
-//!
-//! Over a long range, days are ranked first, and then the finer buckets [within](narrowing) the best days.
-//! The buckets of each series are ranked apart where that is cheap, so that only its pages are read.
+//! A small query on summaries [ranks](super::ranking) the buckets first. The scan then leaves in rows of other groups
+//! too, which does no harm: the plan above picks what it would have picked among all.
 //!
 //! That is some requests for each group. Where a summary has the rows themselves, [`records`] are
 //! read instead.
@@ -26,16 +20,14 @@
 //! `min(ts) ... WHERE battery < 3.3` is found in the same way where there is no histogram to ask, or only
 //! a large one: a cell's minimum tells whether any of its rows passes, and the first such bucket is read.
 
-use apiary_dialect::functions::aggregate::amend;
-use apiary_dialect::session;
+use apiary_exec::tree::{PlanWalk, Walk};
 use datafusion::common::Result;
-use datafusion::functions_aggregate::expr_fn::count;
-use datafusion::functions_aggregate::min_max::{max_udaf, min_udaf};
+use datafusion::common::tree_node::{Transformed, TransformedResult};
 use datafusion::logical_expr::expr::{AggregateFunction, NullTreatment, WindowFunction};
 use datafusion::logical_expr::utils::{conjunction, split_conjunction};
 use datafusion::logical_expr::{
-    Aggregate, BinaryExpr, Expr, ExprFunctionExt, Filter, LogicalPlan, LogicalPlanBuilder,
-    Operator, Sort, SortExpr, Window, ident, lit, when,
+    Aggregate, BinaryExpr, Expr, Filter, LogicalPlan, LogicalPlanBuilder, Operator, Sort, SortExpr,
+    Window, lit,
 };
 use futures::future::try_join_all;
 
@@ -43,10 +35,11 @@ use super::join_back::JoinBack;
 use super::lineage::{Above, Trace, mentions, table_column, with_input};
 use super::narrowing::{self, MOST_SEARCHES, Searched};
 use super::needs::Needs;
+use super::ranking::Wanted;
 use super::readings::without_added_zero;
 use super::report::{AMPLE_SAVING, SAVING};
 use super::series_times::SeriesTimes;
-use super::{Draft, Planner, Report, Rewritten, records};
+use super::{Planner, Report, Rewritten, records};
 use crate::optimizer::Planning;
 use crate::optimizer::ranked_limit::highest_allowed;
 use crate::summary::packs::Indexes;
@@ -66,26 +59,6 @@ impl Default for SearchAbove {
     }
 }
 
-const BUCKET: &str = "bucket{}";
-const BEST: &str = "best{}";
-const ROWS: &str = "rows{}";
-const VALUES: &str = "values{}";
-const RANK: &str = "rank{}";
-
-/// The first so many `rows` of each group in some `order`, and those that tie with them.
-#[derive(Debug, Clone, PartialEq)]
-struct Wanted {
-    groups: Vec<Expr>,
-    order: Vec<SortExpr>,
-    rows: usize,
-    /// Only rows that pass this are in the running.
-    filter: Option<Expr>,
-    /// Whether all that is wanted of them is the value that they are ordered by.
-    only_key: bool,
-    /// Whether the operator has any use for those that tie.
-    keeps_ties: bool,
-}
-
 /// An operator that needs only some of the rows of its input.
 struct Picker<'a> {
     plan: &'a LogicalPlan,
@@ -98,16 +71,81 @@ struct Picker<'a> {
 /// `plan`, reading only the buckets that its extremes are in; `None` if it has none to look for.
 pub(super) async fn rewrite(planning: &Planning, packs: &Indexes, plan: &LogicalPlan) -> Rewritten {
     let planner = || Planner::new(&planning.state, packs, &[]);
-    narrowing::rewrite(
+    // This comes first, since the rows that tie would be searched for.
+    let mut report = Report::default();
+    let plan = plan.clone().transform_down_deep(|node| {
+        let Some((picked, read)) = among_ties(&planner(), &node)? else {
+            return Ok(Transformed::no(node));
+        };
+        report.add(read);
+        Ok(Transformed::yes(picked))
+    })?;
+    let narrowed = narrowing::rewrite(
         planning,
-        ("extremes", plan),
+        ("extremes", &plan.data),
         |node| Picker::of(node)?.map_or(Ok(false), |it| Ok(it.to_search(&planner())?.is_some())),
         |node| async move {
             Picker::of(&node)?.expect("it was one before").search(planning, packs).await
         },
         |node, times| Picker::of(node)?.map_or(Ok(None), |it| it.only_at(planning, packs, times)),
-    )
-    .await
+    );
+    Ok(match narrowed.await? {
+        Some((plan, read)) => {
+            report.add(read);
+            Some((plan, report))
+        }
+        None => plan.transformed.then_some((plan.data, report)),
+    })
+}
+
+/// `plan` over [`records`], if its top operator picks just one of the rows that a window has found at an extreme.
+/// Like a [join](JoinBack) to that extreme, the window then only implies the first key of the order.
+fn among_ties(planner: &Planner, plan: &LogicalPlan) -> Rewritten {
+    let Some(picker) = Picker::of(plan)? else { return Ok(None) };
+    let between = Above::of(picker.operator, 0);
+    let LogicalPlan::Filter(Filter { predicate, .. }) = between.base else { return Ok(None) };
+    let Some(lower) = Picker::of(between.base)? else { return Ok(None) };
+    let (Some(to_window), [ties @ Wanted { rows: 1, keeps_ties: true, .. }]) =
+        (&lower.above, &lower.wanted[..])
+    else {
+        return Ok(None);
+    };
+    let ([key], [_]) = (&ties.order[..], &split_conjunction(predicate)[..]) else {
+        return Ok(None);
+    };
+    let Some((trace, needs)) = planner.trace(lower.input())? else { return Ok(None) };
+
+    // What the window gives is the same in all the rows that tie.
+    let result = lower.operator.schema().columns().pop().map(Expr::from);
+    let below_window = |expr: &Expr| {
+        let inlined = to_window.inline(&between.inline(expr)?)?.transform_up(|it| {
+            Ok(match Some(&it) == result.as_ref() {
+                true => Transformed::yes(key.expr.clone()),
+                false => Transformed::no(it),
+            })
+        });
+        inlined.data()
+    };
+    let reading = trace.resolve(without_added_zero(&key.expr), lower.input().schema())?;
+    let (implied, mut picks) = (key.with_expr(without_added_zero(&reading).clone()), Vec::new());
+    for wanted in &picker.wanted {
+        let groups =
+            wanted.groups.iter().map(below_window).chain(ties.groups.iter().cloned().map(Ok));
+        let order = wanted.order.iter().map(|it| Ok(it.with_expr(below_window(&it.expr)?)));
+        let wanted = Wanted {
+            groups: groups.collect::<Result<_>>()?,
+            order: order.collect::<Result<_>>()?,
+            filter: wanted.filter.as_ref().map(below_window).transpose()?,
+            ..*wanted
+        };
+        picks.push(wanted.as_pick((&trace, lower.input()), Some(&implied), needs.clone())?);
+    }
+    let Some(picks) = picks.into_iter().collect() else { return Ok(None) };
+    let limit = planner.session.config().get_extension::<SearchAbove>().unwrap_or_default();
+    let rows = records::rows(planner, &trace, picks)?
+        .filter(|(_, report)| report.beat_a_swarm() && report.fetched_cells() <= limit.0);
+    let Some(rows) = rows else { return Ok(None) };
+    picker.on(between.on(lower.over(&trace, rows)?)?)
 }
 
 /// `plan` over [`records`], if its top operator picks one row of each group by a reading.
@@ -244,10 +282,14 @@ impl<'a> Picker<'a> {
     /// The plan, with `rows` in place of the scan of `trace`.
     fn over(&self, trace: &Trace, (rows, report): (LogicalPlanBuilder, Report)) -> Rewritten {
         let input = trace.graft_rows(self.input(), rows)?;
-        let picked = Some((with_input(self.operator, 0, input)?, report));
+        self.on(Some((with_input(self.operator, 0, input)?, report)))
+    }
+
+    /// The plan, with an `operator` that has been rewritten, if it has.
+    fn on(&self, operator: Option<(LogicalPlan, Report)>) -> Rewritten {
         match &self.above {
-            Some(above) => above.on(picked),
-            None => Ok(picked),
+            Some(above) => above.on(operator),
+            None => Ok(operator),
         }
     }
 }
@@ -381,116 +423,4 @@ impl Wanted {
         }
         Ok(Some(records::Pick { needs, is_first: is_first.unwrap_or(true) }))
     }
-
-    fn is_by_time(&self, searched: &Searched) -> bool {
-        self.order.first().is_some_and(|key| key.expr == searched.time)
-    }
-
-    /// When these rows of `searched` are.
-    async fn times(
-        &self,
-        planning: &Planning,
-        packs: &Indexes,
-        searched: &Searched,
-        most_rows: u64,
-    ) -> Result<Option<SeriesTimes>> {
-        let draft = |plan| {
-            let plan = session::optimize_again(&planning.state, plan)?;
-            Planner::new(&planning.state, packs, &[]).draft(plan)
-        };
-        let key = searched.keys_among(&self.groups)?.pop();
-        let mut searched = Searched { key, ..searched.clone() };
-        let instants = self.instants(planning, &searched)?.map(draft).transpose()?;
-        if let Some(instants) = instants.filter(|it: &Draft| it.report.saving() >= AMPLE_SAVING) {
-            return searched.run(planning, instants, 1).await;
-        }
-        let ranking = |searched: &Searched, input: &LogicalPlan, bucket| {
-            draft(self.best_buckets(planning, searched, (input, bucket))?)
-        };
-        if searched.key.is_none() && (self.rows > 1 || !self.groups.is_empty()) {
-            searched = searched.keyed_if_cheap(ranking, planning)?;
-        }
-        let ranking = |input: &LogicalPlan, bucket| ranking(&searched, input, bucket);
-        searched.buckets(planning, ranking, most_rows).await
-    }
-
-    /// Its groups under their [names](group_name), and after them the key of `searched` unless that is
-    /// one; and the name of the key.
-    fn groups_and_key(&self, searched: &Searched) -> (Vec<Expr>, Option<Expr>) {
-        let mut groups = Vec::from_iter(self.groups.iter().map(|it| it.clone().unalias()));
-        let key = searched.key.as_ref().map(|(_, key)| key);
-        groups.extend(key.filter(|key| !groups.contains(key)).cloned());
-        let key = groups.iter().position(|it| Some(it) == key).map(group_name).map(ident);
-        (groups.into_iter().enumerate().map(|(at, it)| it.alias(group_name(at))).collect(), key)
-    }
-
-    /// A plan for the time of each group's row, if one is wanted. [`records`] may know that, though they
-    /// lack the row's other columns.
-    fn instants(&self, planning: &Planning, searched: &Searched) -> Result<Option<LogicalPlan>> {
-        if self.rows > 1
-            || self.keeps_ties
-            || self.only_key
-            || self.filter.is_some()
-            || self.is_by_time(searched)
-        {
-            return Ok(None);
-        }
-        let order = self.order.split_inclusive(|key| key.expr == searched.time).next();
-        let first =
-            planning.state.aggregate_functions()["first_value"].call(vec![searched.time.clone()]);
-        let first = first.order_by(order.unwrap_or_default().to_vec()).build()?;
-        let (groups, key) = self.groups_and_key(searched);
-        LogicalPlanBuilder::from(searched.plan.clone())
-            .aggregate(groups, [first.alias(BUCKET)])?
-            .project([ident(BUCKET)].into_iter().chain(key))?
-            .build()
-            .map(Some)
-    }
-
-    /// A plan for each `bucket`, and any key of `searched`, in which `input` may have wanted rows.
-    fn best_buckets(
-        &self,
-        planning: &Planning,
-        searched: &Searched,
-        (input, bucket): (&LogicalPlan, Expr),
-    ) -> Result<LogicalPlan> {
-        let (time, (groups, key)) = (&searched.time, self.groups_and_key(searched));
-        let SortExpr { expr: reading, asc, nulls_first } = &self.order[0];
-        let reading = || without_added_zero(reading).clone();
-        let filtered = |aggregate: Expr| match &self.filter {
-            Some(filter) => aggregate.filter(filter.clone()).build(),
-            None => Ok(aggregate),
-        };
-        let mut aggregates = vec![
-            filtered(amend(if *asc { min_udaf() } else { max_udaf() }).call(vec![reading()]))?
-                .alias(BEST),
-            filtered(count(lit(1i64)))?.alias(ROWS),
-            filtered(count(reading()))?.alias(VALUES),
-        ];
-        let best = match nulls_first {
-            true => when(ident(ROWS).eq(ident(VALUES)), ident(BEST)).end()?,
-            false => ident(BEST),
-        };
-        let mut order =
-            vec![ident(ROWS).eq(lit(0i64)).sort(true, false), best.sort(*asc, *nulls_first)];
-        // A sensor that sits at the top of its range ties in many buckets.
-        let by_time = self.order.get(1).filter(|it| it.expr == *time);
-        order.extend(by_time.map(|it| ident(BUCKET).sort(it.asc, it.nulls_first)));
-        if reading() == *time {
-            // Then it is enough that a bucket has some row, which takes less to know than a count.
-            (aggregates, order) = (Vec::new(), vec![ident(BUCKET).sort(*asc, *nulls_first)]);
-        }
-        let rank = planning.state.window_functions()["rank"].call(Vec::new());
-        let within = (0..self.groups.len()).map(|index| ident(group_name(index))).collect();
-        LogicalPlanBuilder::from(input.clone())
-            .aggregate(groups.into_iter().chain([bucket.alias(BUCKET)]), aggregates)?
-            .window([rank.partition_by(within).order_by(order).build()?.alias(RANK)])?
-            .filter(ident(RANK).lt_eq(lit(self.rows as i64)))?
-            .aggregate([ident(BUCKET)].into_iter().chain(key), Vec::<Expr>::new())?
-            .build()
-    }
-}
-
-fn group_name(index: usize) -> String {
-    format!("group{{{index}}}")
 }

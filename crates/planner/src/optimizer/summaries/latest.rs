@@ -23,6 +23,7 @@ use super::needs::Needs;
 use super::readings::{comparison, drops_nulls};
 use super::report::{AMPLE_SAVING, SAVING};
 use super::{Planner, Report, Rewritten, records};
+use crate::summary::Summarised;
 use crate::summary::file_set::scan_of;
 
 /// Fewer rows than this are read sooner than they are searched.
@@ -312,6 +313,18 @@ impl<'a> Case<'a> {
         let filters = self.excused.iter().chain(&self.applied);
         let mut others = filters.filter(|filter| !applied.contains(filter));
         others.try_for_each(|filter| self.needs.steady(filter))?;
+        // No cell knows when each value of a reading came, as `ORDER BY battery, ts` would need.
+        let table = self.trace.table.snapshot.definition();
+        if let Some(Ok(largest)) = files.largest().map(|it| Summarised::file(it, table))
+            && self.needs.dimensions.iter().any(|name| {
+                let field = table.schema.field_with_name(name);
+                field.is_ok_and(|it| it.data_type().is_numeric())
+                    && !self.trace.is_series(name)
+                    && largest.manifest.width_for([name]).is_err()
+            })
+        {
+            return Ok(None);
+        }
         planner.rows_found_by(Search::new(self.trace.clone(), &self.needs, self.ends)?)
     }
 

@@ -258,6 +258,16 @@ impl Trace {
         Ok(self.table.files_for(self.predicate(session)?.as_ref()))
     }
 
+    /// The times of those that have summaries. Stray dates are in small files, which have none.
+    pub(super) fn summarised_times(&self, session: &SessionState) -> Result<scan::Stretches> {
+        let files = self.files(session)?;
+        Ok(files
+            .outlines()
+            .filter(|it| it.is_summarised)
+            .filter_map(|it| it.span.clone())
+            .collect())
+    }
+
     /// What the scan would prune by.
     pub(super) fn predicate(
         &self,

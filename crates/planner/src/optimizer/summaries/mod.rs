@@ -26,6 +26,7 @@ mod needs;
 pub mod partials;
 pub(crate) mod preview;
 mod probe;
+mod ranking;
 mod ranks;
 mod readings;
 mod records;

@@ -1,20 +1,29 @@
 //! Narrowing a scan to the buckets of time in which summaries say that the wanted rows are.
 //!
 //! [`extremes`](super::extremes) and [`equality`](super::equality) each have a query for those buckets.
-//! It is run at the finest granularity that is cheap, and then at a finer one within what it has found,
-//! until few rows are left.
+//! It is run at the finest [`Level`] that is cheap, so that as a rule the rows can be read next. Only if those would
+//! cost more than another step is it run again, at a finer level within what it has found.
+//!
+//! A step asks about whole buckets, even where the query's range of time ends within one. So it reads no ragged end.
 
+use std::ops::Range;
+
+use apiary_exec::scan::Stretches;
 use apiary_exec::tree::PlanWalk;
+use apiary_table::series_copy::SeriesCopy;
 use arrow::array::AsArray;
 use arrow::datatypes::{FieldRef, TimestampMicrosecondType};
 use datafusion::common::tree_node::Transformed;
-use datafusion::common::{Result, ScalarValue};
-use datafusion::logical_expr::{Expr, LogicalPlan, LogicalPlanBuilder, lit};
+use datafusion::common::{Column, Result, ScalarValue};
+use datafusion::logical_expr::utils::{conjunction, split_conjunction};
+use datafusion::logical_expr::{Expr, Filter, LogicalPlan, LogicalPlanBuilder, ident, lit};
 use futures::future::try_join_all;
 
-use super::lineage::Trace;
+use super::bounds::{plain_range, within};
+use super::lineage::{Trace, column_of_table, table_column, with_input};
+use super::report::ROW_BYTES;
 use super::series_times::{SeriesTimes, series_among};
-use super::{Draft, Planner, Report, Rewritten};
+use super::{Draft, Planner, Report, Rewritten, SearchAbove};
 use crate::optimizer::Planning;
 use crate::optimizer::planning::TIME_LIMIT;
 use crate::optimizer::repeatable::{has_subquery, is_repeatable};
@@ -22,12 +31,16 @@ use crate::summary::Granularity;
 
 /// Bounds on the work that is done while planning.
 pub(super) const MOST_SEARCHES: usize = 4;
+const MOST_STEPS: usize = 3;
 const MOST_BUCKETS: usize = 1 << 16;
-/// Finer buckets leave fewer rows to read. They are worth asking for if that reads no more than one
-/// cell for this many rows.
-const ROWS_PER_CELL: u64 = 32;
-/// Fetching more cells or rows than this takes longer than the two round trips of one more query.
-pub(super) const MOST_ROWS_AT_ONCE: u64 = 500_000;
+/// No pack has more buckets of under an hour, so a plan for more would go down to every file.
+const MOST_FINE_BUCKETS: u64 = 2_048;
+/// A thin link carries so much in the two round trips of one more step.
+const STEP_BYTES: u64 = 4 << 20;
+/// Of a summary that is read for a few series, about so many cells are fetched.
+const CELLS_OF_A_FEW_SERIES: u64 = 8 << 10;
+
+const TIME: &str = "time{}";
 
 /// `plan`, in which each operator that `suits` has been searched, and then `narrowed` to what was found.
 pub(super) async fn rewrite<Found: Future<Output = Result<Option<SeriesTimes>>>>(
@@ -71,134 +84,270 @@ pub(super) async fn rewrite<Found: Future<Output = Result<Option<SeriesTimes>>>>
 /// A plan through which the rows of a table come, so that queries for buckets can be put on top of it.
 #[derive(Clone)]
 pub(super) struct Searched {
-    pub(super) plan: LogicalPlan,
+    /// It lacks the plain bounds on time that were just above its scan.
+    plan: LogicalPlan,
     pub(super) trace: Trace,
     pub(super) time_field: FieldRef,
-    /// The column of `plan` that is the table's time.
-    pub(super) time: Expr,
-    /// The series column by which buckets are told apart too: its name in the table, and its column of `plan`.
-    pub(super) key: Option<(String, Expr)>,
+    /// The times that all its plain bounds allow.
+    pub(super) asked: Range<i64>,
 }
 
-/// Drafts the query for buckets, given its input and an expression for a row's bucket. Its columns must be
-/// the starts of the buckets, and then any key.
-pub(super) trait Query: Fn(&LogicalPlan, Expr) -> Result<Draft> {}
+/// How finely a step tells the rows apart.
+#[derive(Debug, Clone, PartialEq)]
+struct Level {
+    granularity: Granularity,
+    /// A series column.
+    key: Option<String>,
+}
 
-impl<F: Fn(&LogicalPlan, Expr) -> Result<Draft>> Query for F {}
+/// What the query of one step is made from. Its columns must be the starts of some buckets, and then any key.
+pub(super) struct Step {
+    pub(super) rows: LogicalPlan,
+    /// The start of a row's bucket, and its key.
+    pub(super) bucket: Expr,
+    pub(super) key: Option<Expr>,
+    /// The starts of the buckets that lie wholly in the range which is asked about. The others have further rows.
+    pub(super) whole: Range<i64>,
+}
 
 impl Searched {
-    /// `None` unless `plan` has the time, and leaving some of the table's rows out can change no others.
+    /// `None` unless leaving some of the table's rows out of `plan` can change no others.
     pub(super) fn of(planner: &Planner, plan: &LogicalPlan) -> Result<Option<Searched>> {
         let Some((trace, needs)) = planner.trace(plan)? else { return Ok(None) };
         if trace.is_padded || !is_repeatable(plan)? || has_subquery(plan)? {
             return Ok(None);
         }
-        let mut columns = plan.schema().columns().into_iter().map(Expr::from);
-        let time =
-            columns.find(|it| trace.resolve(it, plan.schema()).is_ok_and(|it| needs.is_time(&it)));
-        let (plan, time_field) = (plan.clone(), FieldRef::clone(needs.time_field()));
-        Ok(time.map(|time| Searched { plan, trace, time_field, time, key: None }))
+        let ranges = trace.filters.iter().filter_map(|it| plain_range(it, |it| needs.is_time(it)));
+        let asked = ranges
+            .fold(Stretches::ALL_TIME, |all, it| all.start.max(it.start)..all.end.min(it.end));
+
+        let is_time = |it: &Expr| it.try_as_col().is_some_and(|it| it.name == needs.time);
+        let is_kept = |it: &&Expr| plain_range(it, is_time).is_none();
+        let mut steps = Vec::from_iter(trace.steps(plan));
+        let mut unbounded = plan.clone();
+        if let Some((LogicalPlan::Filter(Filter { predicate, input, .. }), _)) = steps.pop() {
+            let others =
+                conjunction(split_conjunction(predicate).into_iter().filter(is_kept).cloned());
+            let filter = Filter::try_new(others.unwrap_or(lit(true)), input.clone())?;
+            let mut steps = steps.into_iter().rev();
+            unbounded = steps.try_fold(LogicalPlan::Filter(filter), |below, (node, input)| {
+                with_input(node, input, below)
+            })?;
+        }
+        let time_field = FieldRef::clone(needs.time_field());
+        Ok(Some(Searched { plan: unbounded, trace, time_field, asked }))
     }
 
-    /// Those of `exprs` that can be its key, in the order of the table's `series`.
-    pub(super) fn keys_among(&self, exprs: &[Expr]) -> Result<Vec<(String, Expr)>> {
-        let resolved = exprs.iter().map(|it| self.trace.resolve(it, self.plan.schema()));
-        let found = series_among(&self.trace, &resolved.collect::<Result<Vec<_>>>()?);
-        Ok(found.into_iter().map(|(name, place)| (name, exprs[place].clone().unalias())).collect())
+    /// The table's time, among the columns of its [rows](Searched::rows).
+    pub(super) fn time() -> Expr {
+        ident(TIME)
     }
 
-    /// The same, keyed by the first series column that `plan` has, unless `query` would then read many cells.
-    pub(super) fn keyed_if_cheap(
-        self,
-        query: impl Fn(&Searched, &LogicalPlan, Expr) -> Result<Draft>,
-        planning: &Planning,
-    ) -> Result<Searched> {
-        let columns = Vec::from_iter(self.plan.schema().columns().into_iter().map(Expr::from));
-        let Some(key) = self.keys_among(&columns)?.into_iter().next() else { return Ok(self) };
-        let keyed = Searched { key: Some(key), ..self.clone() };
-        let Draft { report, .. } =
-            query(&keyed, &self.plan, self.bucket(planning, Granularity::DAY))?;
-        let is_cheap = report.beat_a_swarm() && report.cells() <= 4 * MOST_ROWS_AT_ONCE;
-        Ok(if is_cheap { keyed } else { self })
+    /// Likewise one of its series columns.
+    pub(super) fn key(name: &str) -> Expr {
+        ident(key_name(name))
     }
 
-    /// The buckets that `query` finds. `None` if it would itself read `most_rows` or more, or is heavy work.
+    /// `expr`, which is over the plan, in terms of the table.
+    pub(super) fn resolve(&self, expr: &Expr) -> Result<Expr> {
+        self.trace.resolve(expr, self.plan.schema())
+    }
+
+    /// Whether `expr`, which is over the plan, is that column of the table.
+    pub(super) fn is_column(&self, expr: &Expr, name: &str) -> bool {
+        self.resolve(expr).is_ok_and(|it| table_column(&it) == Some(name))
+    }
+
+    pub(super) fn is_time(&self, expr: &Expr) -> bool {
+        self.is_column(expr, self.time_field.name())
+    }
+
+    /// The plan for a `range` of time, and for what has been `found` in that. It has the time and the series too, whether
+    /// or not the query does.
+    pub(super) fn rows(
+        &self,
+        range: &Range<i64>,
+        found: Option<&SeriesTimes>,
+    ) -> Result<LogicalPlan> {
+        let (scan, time) = (&self.trace.scan, self.time_field.name());
+        let column = |name: &str| Expr::from(Column::new(Some(scan.table_name.clone()), name));
+        let mut conditions = within((column(time), self.time_field.data_type()), range)?;
+        if let Some(found) = found {
+            let (in_ranges, in_list) = found.condition(&self.trace, column(time), column)?;
+            conditions.extend(in_list.into_iter().chain([in_ranges]));
+        }
+        let is_time = |it: &Expr| it.try_as_col().is_some_and(|it| it.name == *time);
+        let filters = scan.filters.iter().filter(|it| plain_range(it, is_time).is_none());
+        let filters = Vec::from_iter(filters.chain(&conditions).cloned());
+
+        let extra = self.series().into_iter().map(|name| (key_name(&name), name));
+        let extra = Vec::from_iter(extra.chain([(TIME.to_owned(), time.clone())]));
+        let columns = scan.projected_schema.fields().iter().map(|it| column(it.name()));
+        let (table, source) = (scan.table_name.clone(), scan.source.clone());
+        let leaf = LogicalPlanBuilder::scan_with_filters(table, source, None, filters)?
+            .filter(conjunction(conditions).unwrap_or(lit(true)))?
+            .project(columns.chain(extra.iter().map(|(alias, name)| column(name).alias(alias))))?;
+        let extra = Vec::from_iter(extra.into_iter().map(|(alias, _)| alias));
+        self.trace.graft(&self.plan, leaf.build()?, &extra)
+    }
+
+    /// The series columns that can be keys, in the order of the table's.
+    fn series(&self) -> Vec<String> {
+        let all = self.trace.table.snapshot.definition().options.series.iter();
+        let all = Vec::from_iter(all.map(|it| column_of_table(it)));
+        series_among(&self.trace, &all).into_iter().map(|(name, _)| name).collect()
+    }
+
+    /// The last of those that is among some `groups`, which are over the plan.
+    pub(super) fn key_among(&self, groups: &[Expr]) -> Option<String> {
+        self.series().into_iter().rfind(|name| groups.iter().any(|it| self.is_column(it, name)))
+    }
+
+    /// The key by which the copy of its largest file is in order, and how long that file is. A copy has each value of
+    /// that key in a page or two, and so it is no use to know their times more closely than the file.
+    pub(super) fn key_of_copies(&self, planning: &Planning) -> Result<Option<(String, u64)>> {
+        let files = self.trace.files(&planning.state)?;
+        let Some((file, outline)) = files.iter().max_by_key(|(file, it)| (it.rows, &file.key))
+        else {
+            return Ok(None);
+        };
+        let key = SeriesCopy::of(file).map(|it| it.column).filter(|it| self.series().contains(it));
+        Ok(key.zip(outline.span.as_ref().map(|it| it.end.abs_diff(it.start))))
+    }
+
+    /// From the one that leaves least to read to the one that leaves most. The query has a key among its `groups` at no cost.
+    fn levels(&self, planning: &Planning, groups: &[Expr]) -> Result<Vec<Level>> {
+        let (of_copies, file_micros) = self.key_of_copies(planning)?.unzip();
+        let (fine, day) = Granularity::ALL.split_at(Granularity::ALL.len() - 1);
+        // A file falls a little short of the buckets that it fills.
+        let in_a_file = |it: &Granularity| Some(it.micros() as u64 * 7 / 8) <= file_micros;
+        let fine = &fine[fine.iter().rposition(in_a_file).unwrap_or(0)..];
+        let of_groups = self.key_among(groups);
+        let by_pages = of_groups.clone().or(self.series().into_iter().next());
+        let mut keys = Vec::from_iter(of_copies.map(Some).into_iter().chain([by_pages, of_groups]));
+        keys.dedup();
+        let levels = [fine, day].into_iter().flat_map(|granularities| {
+            keys.iter().flat_map(move |key| {
+                granularities.iter().map(|&granularity| Level { granularity, key: key.clone() })
+            })
+        });
+        Ok(levels.collect())
+    }
+
+    /// The buckets that `query` finds, within any that have been `found` already. A step may not read `most_rows` or
+    /// more, nor be heavy work.
     pub(super) async fn buckets(
         &self,
         planning: &Planning,
-        query: impl Query,
+        (query, groups): (impl Fn(Step) -> Result<Draft>, &[Expr]),
+        mut found: Option<SeriesTimes>,
         most_rows: u64,
     ) -> Result<Option<SeriesTimes>> {
-        let (mut input, mut finer, mut found) = (self.plan.clone(), &Granularity::ALL[..], None);
-        let (session, trace) = (&planning.state, &self.trace);
-        while let Some((granularity, draft)) = self.finest(planning, (&query, &input), finer)?
-            && draft.report.read_rows() < most_rows
-            && let Some(times) = self.run(planning, draft, granularity.micros()).await?
-        {
-            let times: &SeriesTimes = found.insert(times);
-            let (_, left) = times.rows(session, (trace, &self.time_field), "")?;
-            if left.read_rows() <= MOST_ROWS_AT_ONCE && times.is_in_few_files(session, trace)? {
+        let mut levels = self.levels(planning, groups)?;
+        for _ in 0..MOST_STEPS {
+            let raw_bytes = found.as_ref().map(|it| it.bytes(&planning.state, &self.trace));
+            let raw_bytes = raw_bytes.transpose()?;
+            if raw_bytes.is_some_and(|it| it <= step_bytes(planning)) {
                 break;
             }
-            finer = &finer[..finer.partition_point(|&it| it < granularity)];
-            // Reading a bucket of a few minutes costs a whole slice of a file, however it is narrowed.
-            if finer.len() < 2 {
+            let next = self.next_step(
+                planning,
+                (&query, &levels),
+                (found.as_ref(), raw_bytes),
+                most_rows,
+            )?;
+            let Some((number, draft)) = next else { break };
+            let Level { granularity, key } = levels[number].clone();
+            let Some(times) = self.run(planning, draft, (key, granularity.micros())).await? else {
                 break;
-            }
-            let key = self.key.as_ref().map(|(_, key)| key.clone());
-            let (in_ranges, in_list) = times.condition(trace, self.time.clone(), key)?;
-            let condition = in_list.into_iter().fold(in_ranges, Expr::and);
-            input = LogicalPlanBuilder::from(self.plan.clone()).filter(condition)?.build()?;
+            };
+            found = Some(times);
+            levels.truncate(number);
+            levels.retain(|it| it.granularity <= granularity);
         }
         Ok(found)
     }
 
-    /// The stretches of so many `micros` that begin at the times which `draft` gives.
+    /// The number of the first of `levels` that is cheap, or else of the cheapest, and `query` at that level. It must
+    /// be worth its cost beside the `raw_bytes` of what has been `found`.
+    fn next_step(
+        &self,
+        planning: &Planning,
+        (query, levels): (&impl Fn(Step) -> Result<Draft>, &[Level]),
+        (found, raw_bytes): (Option<&SeriesTimes>, Option<u64>),
+        most_rows: u64,
+    ) -> Result<Option<(usize, Draft)>> {
+        let times = match found {
+            Some(found) => found.of_any_series(),
+            None => self.trace.summarised_times(&planning.state)?.within(&self.asked),
+        };
+        let mut cheapest = (raw_bytes.map_or(u64::MAX, |it| it / 2), None);
+        for (number, level) in levels.iter().enumerate() {
+            let buckets = times.micros() / level.granularity.micros() as u64;
+            if level.granularity < Granularity::HOUR && buckets > MOST_FINE_BUCKETS {
+                continue;
+            }
+            let draft = query(self.step(planning, level, found)?)?;
+            if !draft.report.beat_a_swarm() || draft.report.read_rows() >= most_rows {
+                continue;
+            }
+            let of_a_few = found.is_some_and(SeriesTimes::is_by_series);
+            let bytes = draft.report.bytes(of_a_few.then_some(CELLS_OF_A_FEW_SERIES));
+            if bytes <= step_bytes(planning).max(raw_bytes.unwrap_or(0) / 16).min(cheapest.0) {
+                return Ok(Some((number, draft)));
+            }
+            if bytes < cheapest.0 {
+                cheapest = (bytes, Some((number, draft)));
+            }
+        }
+        Ok(cheapest.1)
+    }
+
+    fn step(
+        &self,
+        planning: &Planning,
+        level: &Level,
+        found: Option<&SeriesTimes>,
+    ) -> Result<Step> {
+        let (micros, Range { start, end }) = (level.granularity.micros(), self.asked.clone());
+        let range = Stretches::from(start..end).widened(micros).hull().unwrap_or(start..end);
+        let stride = lit(ScalarValue::new_interval_mdn(0, 0, micros * 1_000));
+        Ok(Step {
+            rows: self.rows(&range, found.map(|it| it.widened(micros)).as_ref())?,
+            bucket: planning.state.scalar_functions()["date_bin"].call(vec![stride, Self::time()]),
+            key: level.key.as_deref().map(Self::key),
+            whole: start..if end == i64::MAX { end } else { end.saturating_sub(micros - 1) },
+        })
+    }
+
+    /// The stretches of so many `micros` that begin at the times which `draft` gives, each with its value of `key`.
     pub(super) async fn run(
         &self,
         planning: &Planning,
         draft: Draft,
-        micros: i64,
+        (key, micros): (Option<String>, i64),
     ) -> Result<Option<SeriesTimes>> {
         let plan = draft.finish(&planning.state)?;
         let Some(rows) = planning.rows_if_light(plan, MOST_BUCKETS).await? else { return Ok(None) };
-        let mut ranges = Vec::new();
-        for (row, start) in
-            rows.column(0).as_primitive::<TimestampMicrosecondType>().iter().enumerate()
-        {
+        let (starts, mut ranges) =
+            (rows.column(0).as_primitive::<TimestampMicrosecondType>(), Vec::new());
+        for (row, start) in starts.iter().enumerate() {
             let key = rows.columns().get(1).map(|keys| ScalarValue::try_from_array(keys, row));
             let key = key.transpose()?.as_ref().and_then(SeriesTimes::text);
-            ranges.extend(start.map(|start| (key, start..start.saturating_add(micros))));
+            let asked =
+                |it: i64| it.max(self.asked.start)..it.saturating_add(micros).min(self.asked.end);
+            ranges.extend(start.map(|start| (key, asked(start))));
         }
-        Ok(Some(SeriesTimes::new(self.key.as_ref().map(|(name, _)| name.clone()), ranges)))
+        Ok(Some(SeriesTimes::new(key, ranges)))
     }
+}
 
-    /// `query` of `input`, by the finest of `granularities` that summaries make cheap.
-    fn finest(
-        &self,
-        planning: &Planning,
-        (query, input): (&impl Query, &LogicalPlan),
-        granularities: &[Granularity],
-    ) -> Result<Option<(Granularity, Draft)>> {
-        let mut best: Option<(Granularity, Draft)> = None;
-        for &granularity in granularities.iter().rev() {
-            let draft = query(input, self.bucket(planning, granularity))?;
-            let costs_more = best.as_ref().is_some_and(|(_, Draft { report, .. })| {
-                2 * draft.report.saving() <= report.saving().min(2 * ROWS_PER_CELL)
-                    || draft.report.read_rows() > report.read_rows() + MOST_ROWS_AT_ONCE
-            });
-            if draft.report.beat_a_swarm() && !costs_more {
-                best = Some((granularity, draft));
-            } else if best.is_some() || granularity < Granularity::HOUR {
-                // A short range may suit hours, and not days.
-                break;
-            }
-        }
-        Ok(best)
-    }
+/// What a step is taken to cost. That is never more than the cells which a search is to spare.
+pub(super) fn step_bytes(planning: &Planning) -> u64 {
+    let cells = planning.state.config().get_extension::<SearchAbove>().unwrap_or_default();
+    STEP_BYTES.min(cells.0.saturating_mul(ROW_BYTES))
+}
 
-    fn bucket(&self, planning: &Planning, granularity: Granularity) -> Expr {
-        let stride = ScalarValue::new_interval_mdn(0, 0, granularity.micros() * 1_000);
-        planning.state.scalar_functions()["date_bin"].call(vec![lit(stride), self.time.clone()])
-    }
+fn key_name(column: &str) -> String {
+    format!("series{{{column}}}")
 }

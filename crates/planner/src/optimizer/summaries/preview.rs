@@ -47,7 +47,8 @@ impl<'a> Preview<'a> {
     ) -> Result<Option<Preview<'a>>> {
         let planner = Planner::new(&planning.state, packs, &[]);
         let Some((trace, mut needs)) = planner.trace(&aggregate.input)? else { return Ok(None) };
-        let keys = aggregate.group_expr.iter().map(|it| trace.resolve(it, aggregate.input.schema()));
+        let keys =
+            aggregate.group_expr.iter().map(|it| trace.resolve(it, aggregate.input.schema()));
         let keys = keys.collect::<Result<Vec<_>>>()?;
         needs.conditions_of(&trace)?;
         keys.iter().try_for_each(|key| needs.steady(key))?;

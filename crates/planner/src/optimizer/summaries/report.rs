@@ -13,6 +13,10 @@ pub(super) const SAVING: u64 = 4;
 /// And how many for it not to be worth looking for a better way.
 pub(super) const AMPLE_SAVING: u64 = 32;
 
+/// About what is fetched of a cell or a row, and of an object beside those: its tail, and the rest of their pages.
+pub(super) const ROW_BYTES: u64 = 6;
+pub(super) const OBJECT_BYTES: u64 = 48 << 10;
+
 /// A scan of all of a table.
 pub struct RawScan {
     pub table: String,
@@ -38,6 +42,8 @@ struct Reading {
     read_rows: u64,
     /// About how many of those are cells in the pages of series that the query does not name.
     skipped_cells: u64,
+    /// How many summaries are read, and how many files in part.
+    objects: u64,
     /// What was used, and why the rest was not.
     notes: Vec<String>,
     /// Why most of the files that it reads whole and raw are, if any are.
@@ -86,6 +92,13 @@ impl Report {
     /// About how many of those cells are in pages that will be fetched.
     pub(super) fn fetched_cells(&self) -> u64 {
         self.cells().saturating_sub(self.0.iter().map(|it| it.skipped_cells).sum())
+    }
+
+    /// About how many bytes are fetched, if of each summary no more than `most_cells` are.
+    pub(super) fn bytes(&self, most_cells: Option<u64>) -> u64 {
+        let objects: u64 = self.0.iter().map(|it| it.objects).sum();
+        let cells = self.fetched_cells().min(most_cells.map_or(u64::MAX, |it| it * objects));
+        (cells + self.read_rows() - self.cells()) * ROW_BYTES + objects * OBJECT_BYTES
     }
 
     /// Whether some scan reads no summary at all.
@@ -196,6 +209,7 @@ impl Tally {
     pub(super) fn whole(&mut self, summary: String, files: usize, rows: u64) {
         *self.whole.entry(summary).or_default() += files;
         self.report.read_rows += rows;
+        self.report.objects += u64::from(rows > 0);
     }
 
     pub(super) fn skip(&mut self, cells: u64) {
@@ -215,6 +229,7 @@ impl Tally {
         *count += files;
         *all = all.ranges().iter().chain(ragged.ranges()).cloned().collect();
         self.report.read_rows += rows;
+        self.report.objects += 1;
     }
 
     /// So many raw `rows` of one file are read for the buckets that a rollup left `ragged`.

@@ -1,14 +1,15 @@
 //! When the rows are that a search has found, and reading only those.
 //!
 //! A row group has some minutes of every series. If each of 120 fields was coldest at another time, the times
-//! alone leave 120 row groups to read. With the field beside each time, one page of each is left.
+//! alone leave 120 row groups to read. With the field beside each time, one page of each is left. With the sensor,
+//! that page can come from the file's copy by series, which is far cheaper to open.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
 
 use apiary_exec::scan::ranges::{in_ranges, in_ranges_of_key};
 use apiary_exec::scan::{Stretches, skipping};
-use apiary_table::Outline;
+use apiary_table::{DataFile, Definition, Outline};
 use arrow::datatypes::FieldRef;
 use datafusion::catalog::TableProvider;
 use datafusion::common::{Result, ScalarValue};
@@ -19,7 +20,7 @@ use serde::{Deserialize, Serialize};
 use super::Report;
 use super::cover::Reads;
 use super::lineage::{Trace, table_column};
-use super::report::Tally;
+use super::report::{OBJECT_BYTES, ROW_BYTES, Tally};
 
 /// More values than this are in nearly every page.
 pub(super) const MOST_VALUES: usize = 8_192;
@@ -92,24 +93,43 @@ impl SeriesTimes {
         self.by_value.values().flat_map(Stretches::ranges).cloned().collect()
     }
 
-    /// Whether its stretches each lie in no more than a few of the files of `trace`, on average.
-    pub(super) fn is_in_few_files(&self, session: &SessionState, trace: &Trace) -> Result<bool> {
-        const FILES_PER_STRETCH: usize = 8;
-        let (files, times) = (trace.files(session)?, self.of_any_series());
-        let spans = files.outlines().filter_map(|it| it.span.as_ref());
-        let files = spans.filter(|span| times.touches(span)).count();
-        Ok(files <= FILES_PER_STRETCH * times.ranges().len())
+    pub(super) fn is_by_series(&self) -> bool {
+        self.column.is_some()
     }
 
-    /// A condition that the rows at these times meet. `key` is its column, if it has one. If the keys are few
+    /// All of each aligned bucket of so many `micros` that it touches.
+    pub(super) fn widened(&self, micros: i64) -> SeriesTimes {
+        let by_value = self.by_value.iter().map(|(value, it)| (value.clone(), it.widened(micros)));
+        SeriesTimes { column: self.column.clone(), by_value: by_value.collect() }
+    }
+
+    /// About how many bytes are fetched for its rows. Any search has had to read the files that have no summaries.
+    pub(super) fn bytes(&self, session: &SessionState, trace: &Trace) -> Result<u64> {
+        let (table, times) = (trace.table.snapshot.definition(), self.of_any_series());
+        let files = trace.files(session)?.keeping(|file| {
+            file.is_summarised && file.span.as_ref().is_some_and(|span| times.touches(span))
+        });
+        let rows = |file| match self.rows_by_series(table, file) {
+            Some(by_series) => by_series.min(skipping::rows_around(table, file, &times)),
+            None => skipping::rows_around(table, file, &times),
+        };
+        Ok(files.iter().map(|(file, _)| OBJECT_BYTES + rows(file) * ROW_BYTES).sum())
+    }
+
+    /// About how many rows are in the pages of `file` that have its series at their times, if it has series.
+    fn rows_by_series(&self, table: &Definition, file: &DataFile) -> Option<u64> {
+        Some(skipping::rows_by_series(table, file, self.column.as_ref()?, self.by_value.values()))
+    }
+
+    /// A condition that the rows at these times meet, given their `time` and how to name a `column`. If the keys are few
     /// there is also a test against their list, which rules out shards.
     pub(super) fn condition(
         &self,
         trace: &Trace,
         time: Expr,
-        key: Option<Expr>,
+        column: impl Fn(&str) -> Expr,
     ) -> Result<(Expr, Option<Expr>)> {
-        let Some((column, key)) = self.column.as_ref().zip(key) else {
+        let Some((column, key)) = self.column.as_ref().map(|name| (name, column(name))) else {
             return Ok((in_ranges(time, self.of_any_series()), None));
         };
         let data_type = trace.table.schema().field_with_name(column)?.data_type().clone();
@@ -155,20 +175,15 @@ impl SeriesTimes {
             }
             let rows = skipping::rows_around(table, file, &portion);
             tally.whole(why.into(), 1, rows);
-            rows_by_series +=
-                skipping::rows_by_series(table, file, self.by_value.values()).min(rows);
+            rows_by_series += self.rows_by_series(table, file).unwrap_or(rows).min(rows);
             reads.add(file.into(), portion);
         }
         let (rows, mut report) = (trace.raw_rows(reads)?, tally.report(trace.name()));
-        let is_worth_it = 2 * rows_by_series < report.read_rows();
-        match &self.column {
-            Some(column) if is_worth_it && !touched.outlines().any(lacks_times) => {
-                report.spare(report.read_rows() - rows_by_series);
-                let (condition, _) =
-                    self.condition(trace, ident(time.name()), Some(ident(column)))?;
-                Ok((rows.filter(condition)?, report))
-            }
-            _ => Ok((rows, report)),
+        if 2 * rows_by_series >= report.read_rows() || touched.outlines().any(lacks_times) {
+            return Ok((rows, report));
         }
+        report.spare(report.read_rows() - rows_by_series);
+        let (condition, _) = self.condition(trace, ident(time.name()), |name| ident(name))?;
+        Ok((rows.filter(condition)?, report))
     }
 }

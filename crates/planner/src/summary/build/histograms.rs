@@ -26,12 +26,12 @@ use crate::summary::bands::Bands;
 use crate::summary::{Granularity, Histogram, Omitted, Rollup};
 
 /// How many rows an entry must stand for. It is about as large as one value of one row.
-const ROWS_PER_ENTRY: u64 = 8;
+pub(in crate::summary) const ROWS_PER_ENTRY: u64 = 8;
 /// With fewer rows than this in a cell, a histogram is not even tried.
 const ROWS_PER_CELL: u64 = 8 * ROWS_PER_ENTRY;
 /// A series whose entries stand for fewer rows than this may be left out, by up to so many names.
 const ROWS_PER_ENTRY_OF_A_SERIES: u64 = 3;
-const MOST_OMITTED: usize = 32;
+pub(in crate::summary) const MOST_OMITTED: usize = 32;
 /// A bound on memory. A file with more stretches than this is too sparse for any of this to pay.
 const MOST_STRETCHES: usize = 1 << 20;
 

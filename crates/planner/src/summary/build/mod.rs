@@ -42,6 +42,7 @@ pub(super) use self::cells::Cells;
 pub(super) use self::combinations::{Combinations, Run};
 use self::counts::Counts;
 use self::histograms::{Histograms, Layout};
+pub(super) use self::histograms::{MOST_OMITTED, ROWS_PER_ENTRY};
 use self::latest::Latest;
 pub(super) use self::range_detection::{BandOfColumn, Banding, Outliers};
 use self::rollups::Rollups;

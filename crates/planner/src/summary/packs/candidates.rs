@@ -3,6 +3,7 @@
 use apiary_exec::scan::{ScanFile, Stretches, WantedValues};
 use apiary_table::Snapshot;
 
+use super::unrepeated;
 use crate::summary::{Granularity, Histogram, Manifest, Omitted, Part, Places, Rollup, Summarised};
 
 /// Buckets of under an hour are packed if they come to no more cells than this, or if they are [lean](Candidate::is_lean)
@@ -21,6 +22,7 @@ const MOST_SOURCE_BYTES_IF_EXPIRING: u64 = 16 << 20;
 const MOST_HISTOGRAM_BYTES: u64 = 32 << 20;
 
 /// One summary that a pack might have.
+#[derive(Clone)]
 pub(super) struct Candidate {
     pub(super) kind: Kind,
     pub(super) granularity: Granularity,
@@ -32,6 +34,7 @@ pub(super) struct Candidate {
     pub(super) files: Vec<ScanFile>,
 }
 
+#[derive(Clone)]
 pub(super) enum Kind {
     Rollup {
         has_extreme_times: bool,
@@ -46,6 +49,8 @@ pub(super) enum Kind {
     Histogram {
         column: String,
         omitted: Omitted,
+        /// Whether its entries are to be [looked through](super::unrepeated) for more.
+        may_omit_more: bool,
     },
 }
 
@@ -86,7 +91,7 @@ impl Candidate {
         let columns = members[0].manifest.histograms.keys();
         for column in columns.filter(|it| !pack.dimensions.contains(it)) {
             let shapes = shapes(&Granularity::OF_HISTOGRAMS);
-            all.extend(shapes.filter_map(|shape| Candidate::histogram(members, column, shape)));
+            all.extend(shapes.flat_map(|it| Candidate::histograms(snapshot, members, column, it)));
         }
         all.extend(Candidate::counts(members, &pack.dimensions, series));
         let micros = Stretches::from_iter(spans().cloned()).micros();
@@ -172,17 +177,41 @@ impl Candidate {
         })
     }
 
+    /// The histogram of this shape that omits least, and then a [lean](super::unrepeated) one if that may differ.
+    fn histograms(
+        snapshot: &Snapshot,
+        members: &[Summarised],
+        column: &str,
+        shape @ (granularity, dimensions): (Granularity, &[String]),
+    ) -> impl Iterator<Item = Candidate> + use<> {
+        let full = Candidate::histogram(members, column, shape, |it| it.omitted.iter().count());
+        let lean = Candidate::histogram(members, column, shape, |_| 0);
+        let lean = lean.filter(|_| granularity > Granularity::HOUR).and_then(|mut lean| {
+            let rows = || members.iter().map(|it| it.rows(snapshot)).sum::<u64>();
+            let has_many_entries = granularity == Granularity::DAY
+                && !dimensions.is_empty()
+                && lean.source_rows() * unrepeated::MOST_ROWS_PER_ENTRY > rows();
+            if let Kind::Histogram { may_omit_more, .. } = &mut lean.kind {
+                *may_omit_more = has_many_entries;
+            }
+            (has_many_entries || lean.sources != full.as_ref()?.sources).then_some(lean)
+        });
+        full.into_iter().chain(lean)
+    }
+
+    /// One that is made from each member's smallest, among those that have the least `cost`.
     fn histogram(
         members: &[Summarised],
         column: &str,
         (granularity, dimensions): (Granularity, &[String]),
+        cost: fn(&Histogram) -> usize,
     ) -> Option<Candidate> {
         let smallest = members.iter().map(|member| {
             let adequate = member.manifest.histograms_with(column, dimensions).filter(|it| {
                 it.rollup.granularity <= granularity
                     && it.omitted.0.keys().all(|it| dimensions.contains(it))
             });
-            adequate.min_by_key(|it| (it.omitted.iter().count(), it.rollup.part.rows))
+            adequate.min_by_key(|it| (cost(it), it.rollup.part.rows))
         });
         let smallest: Vec<_> = smallest.collect::<Option<_>>()?;
         let mut omitted = Omitted::default();
@@ -190,7 +219,7 @@ impl Candidate {
             omitted.add(dimension, value);
         }
         Some(Candidate {
-            kind: Kind::Histogram { column: column.to_owned(), omitted },
+            kind: Kind::Histogram { column: column.to_owned(), omitted, may_omit_more: false },
             granularity,
             dimensions: dimensions.len(),
             files: Vec::new(),
@@ -236,7 +265,7 @@ impl Candidate {
                 .rollups
                 .iter()
                 .any(|it| does_for(it) && it.has_extreme_times >= has_extreme_times),
-            Kind::Histogram { column, omitted } => {
+            Kind::Histogram { column, omitted, .. } => {
                 let mut kept = pack.histograms.get(column).into_iter().flatten();
                 kept.any(|it| it.omitted.is_within(omitted) && does_for(&it.rollup))
             }
@@ -256,7 +285,7 @@ impl Candidate {
             &Kind::Rollup { has_extreme_times } => {
                 pack.rollups.push(Rollup { has_extreme_times, ..plain })
             }
-            Kind::Histogram { column, omitted } => {
+            Kind::Histogram { column, omitted, .. } => {
                 let histogram = Histogram { rollup: plain, omitted: omitted.clone() };
                 pack.histograms.entry(column.clone()).or_default().push(histogram);
             }

@@ -23,7 +23,7 @@ use serde::{Deserialize, Serialize};
 use super::candidates::{Candidate, Kind};
 use super::from_rows::{self, ROWS_PER_CELL};
 use super::mergers::Merger;
-use super::{cumulative, shards};
+use super::{cumulative, shards, unrepeated};
 use crate::summary::bands::Bands;
 use crate::summary::build::{Outliers, PartWriter};
 use crate::summary::file_set::scan_of;
@@ -203,8 +203,12 @@ impl Step<'_> {
     /// Makes `candidate` or passes it over, unless it leaves some shards in the progress.
     async fn work_on(&mut self, candidate: &Candidate) -> Result<()> {
         let MergePlan { table, manifest, .. } = self.plan;
-        let capacity =
-            candidate.merger(table, manifest)?.capacity(self.progress.memory_bytes) as u64;
+        let merger = candidate.merger(table, manifest)?;
+        let (capacity, schema) =
+            (merger.capacity(self.progress.memory_bytes) as u64, merger.schema().clone());
+        let Some(candidate) = &candidate.without_unrepeated(&self.session, &schema).await? else {
+            return Ok(());
+        };
         if self.progress.shards.is_empty() {
             let all = candidate.source_rows();
             let worthwhile = match candidate.saves_requests() {
@@ -245,7 +249,7 @@ impl Step<'_> {
                 return Ok(());
             }
             // The first range shows whether rows are worth summarising. After it there is no way back.
-            let is_first = self.progress.shards.is_empty();
+            let is_first = self.progress.ranges == 0;
             let is_a_trial = !candidate.files.is_empty() && self.plan.kind == PackKind::Plain;
             let when_full = match is_first && is_a_trial {
                 true => WhenFull::GiveUp,
@@ -301,6 +305,9 @@ impl Step<'_> {
             let mut batches = read(&self.session, schema, objects, filter.clone()).await?;
             while let Some(mut batch) = batches.try_next().await? {
                 merged.rows_read += batch.num_rows() as u64;
+                if let Kind::Histogram { omitted, .. } = &candidate.kind {
+                    batch = unrepeated::without(batch, omitted)?;
+                }
                 if batch.num_rows() == 0 {
                     continue;
                 }

@@ -8,6 +8,7 @@ mod merge;
 mod mergers;
 mod places;
 mod shards;
+mod unrepeated;
 
 use apiary_exec::scan::{ScanFile, WantedValues};
 use apiary_table::Snapshot;

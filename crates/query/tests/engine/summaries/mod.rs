@@ -1,5 +1,6 @@
 //! Summaries must never change an answer, and must be used for the questions that they are for.
 
+mod counters;
 mod dense;
 mod ends;
 mod exactness;
@@ -20,6 +21,7 @@ mod partials;
 mod quantiles;
 mod questions;
 mod restatements;
+mod searches;
 mod shards;
 mod sums;
 mod ties;

@@ -64,7 +64,7 @@ async fn estimated_brackets_change_no_answer() {
             (
                 "SELECT ts::date, percentile_disc(0.05) WITHIN GROUP (ORDER BY volts DESC) FROM readings
                  WHERE ts >= '2026-06-01T05:06:07' AND volts > 0 GROUP BY 1 ORDER BY 1".into(),
-                false,
+                true,
             ),
             (
                 "SELECT ts::date, percentile_disc(0.05) WITHIN GROUP (ORDER BY amps DESC) FROM readings
@@ -111,7 +111,7 @@ async fn a_bracket_that_holds_takes_one_pass_and_one_that_misses_takes_another_j
         for node in [&here, &spread] {
             node.must(&format!("INSERT INTO {id} {sql}")).await;
         }
-        let stored = format!("SELECT * FROM {id} GROUP BY 1, 2 HAVING count(*) = 2 ORDER BY 1");
-        assert_eq!(answer(&here, &stored, true).await.unwrap(), right);
+        let stored = answer(&here, &format!("SELECT * FROM {id} ORDER BY 1"), true).await.unwrap();
+        assert_eq!(stored, Vec::from_iter(right.iter().flat_map(|row| [row.clone(), row.clone()])));
     }
 }

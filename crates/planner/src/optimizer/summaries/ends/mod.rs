@@ -26,12 +26,13 @@ use datafusion::execution::SessionState;
 use datafusion::functions_aggregate::expr_fn::{count, max, min};
 use datafusion::functions_aggregate::sum::sum_udaf;
 use datafusion::logical_expr::expr::WindowFunction;
-use datafusion::logical_expr::utils::conjunction;
+use datafusion::logical_expr::utils::{conjunction, split_conjunction};
 use datafusion::logical_expr::{
     Expr, ExprFunctionExt, ExprSchemable, LogicalPlanBuilder, WindowFrame, cast, ident, lit,
 };
 use serde::{Deserialize, Serialize};
 
+use super::bounds::{plain_range, within};
 use super::lineage::{TABLE, Trace, column_of_table, table_column};
 use super::needs::Needs;
 use super::series_times::{MOST_VALUES, SeriesTimes, series_among};
@@ -175,13 +176,13 @@ impl Search {
         planning: &Planning,
         packs: &Indexes,
     ) -> Result<Option<SeriesTimes>> {
-        let table = self.table()?;
+        let (table, rounded) = (self.table()?, self.with_far_end_rounded(&planning.state)?);
         if self.ends.rows > 1 || self.counted.is_some() {
-            return self.run_by_days(planning, packs, table).await;
+            return rounded.run_by_days(planning, packs, table).await;
         }
         let (column, place) = self.series().unzip();
         let columns = [ident(FIRST), ident(LAST)].into_iter().chain(place.map(key_name).map(ident));
-        let groups = self.grouped(table, [], [])?.project(columns)?;
+        let groups = rounded.grouped(table, [], [])?.project(columns)?;
         let Some(groups) = from_rollups(planning, packs, groups, MOST_GROUPS).await? else {
             return Ok(None);
         };
@@ -196,11 +197,36 @@ impl Search {
                     None => ScalarValue::Null,
                 };
                 instants.extend(
-                    time.map(|time| (SeriesTimes::text(&value), time..time.saturating_add(1))),
+                    time.filter(|it| self.asked.contains(it))
+                        .map(|time| (SeriesTimes::text(&value), time..time.saturating_add(1))),
                 );
             }
         }
         Ok(Some(SeriesTimes::new(column, instants)))
+    }
+
+    /// The same with its range reaching to the edge of a bucket at the end that is not wanted, which is then not ragged.
+    /// The rows that this adds come after all the others.
+    fn with_far_end_rounded(&self, session: &SessionState) -> Result<Search> {
+        let time = column_of_table(self.time.name());
+        let length = self.trace.summarised_times(session)?.within(&self.asked).micros();
+        let fits = |it: &&Granularity| it.micros() as u64 <= 2 * length;
+        let micros = Granularity::ALL.iter().rfind(fits).unwrap_or(&Granularity::MINUTE).micros();
+        let mut filters = Vec::new();
+        for filter in split_conjunction(&self.filter) {
+            let is_far = |it: &Range<i64>| match it.start == i64::MIN {
+                true => !self.ends.last,
+                false => !self.ends.first,
+            };
+            let range = plain_range(filter, |it| *it == time).filter(is_far);
+            match range.and_then(|it| Stretches::from(it).widened(micros).hull()) {
+                Some(range) => {
+                    filters.extend(within((time.clone(), self.time.data_type()), &range)?)
+                }
+                None => filters.push(filter.clone()),
+            }
+        }
+        Ok(Search { filter: conjunction(filters).unwrap_or(lit(true)), ..self.clone() })
     }
 
     /// The last column of the series that is a key, and its place among the keys.
@@ -230,6 +256,7 @@ impl Search {
         let so_far = batch[SO_FAR].as_primitive::<Int64Type>().values();
         let days = self.days(&batch)?.into_iter().zip(so_far);
         let days = days.filter_map(|(day, so_far)| Some((day?, (so_far - wanted).max(0))));
+        let days = days.filter(|(day, _)| Stretches::from(day.span.clone()).touches(&self.asked));
         let days: Vec<_> = days.map(|(day, surplus)| (day.rows - surplus, day)).collect();
 
         let (column, place) = self.series().unzip();
