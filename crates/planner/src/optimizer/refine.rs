@@ -53,14 +53,7 @@ impl Planning {
             refined.plan = plan;
         }
         let confine = low_memory::with_estimated_brackets(self, packs, &refined.plan);
-        if let Some(plan) = self.apply(Rewrite::Estimates, ("brackets", &name), confine).await? {
-            refined.plan = plan;
-        }
-        let (step, passes) = (
-            ("passes", &*name),
-            low_memory::with_small_groups_in_two_passes(self, packs, &refined.plan),
-        );
-        if let Some(plan) = self.apply(Rewrite::LowMemoryAggregates, step, passes).await? {
+        if let Some(plan) = self.apply(Rewrite::Estimates, ("estimates", &name), confine).await? {
             refined.plan = plan;
         }
         Ok(refined)

@@ -95,6 +95,13 @@ impl Selection {
         fields.into_iter().all(|field| !copy.left_out.contains(field.name()))
     }
 
+    /// About how many rows are read of the copy of `file`, if that is in order of [`TimedSeries`].
+    pub(in crate::scan) fn timed_rows_of_copy(&self, file: &ScanFile) -> Option<u64> {
+        let table = self.snapshot.as_ref()?.definition();
+        let (test, column) = skipping::times_by_series(table, self.filter.as_ref())?;
+        file.entry.rows_of_copy(file.rows, column, test.times_of_keys())
+    }
+
     /// For each of `files`, whether its copy is the cheaper to read.
     fn prefers_copies(&self, files: &[ScanFile]) -> Vec<bool> {
         let mut choices = vec![false; files.len()];
@@ -113,11 +120,11 @@ impl Selection {
         let in_time = skipping::rows_in_time(table, &self.table_schema, &copied, filter, portions);
         // A copy has a series for all of the file's time together, and Parquet for each slice.
         let by_series = skipping::times_by_series(table, filter);
-        let in_time = copied.iter().zip(in_time).map(|(file, rows)| {
+        let in_time = Vec::from_iter(copied.iter().zip(in_time).map(|(file, rows)| {
             let most =
                 by_series.map(|(it, _)| file.entry.rows_by_series(file.rows, it.times_of_keys()));
             rows.min(most.unwrap_or(rows))
-        });
+        }));
         let first_named = table.options.series.first().and_then(|it| named.hashes(it));
         let are_together =
             !self.is_for_tasks && first_named.is_some_and(|it| it.len() <= FEW_VALUES);
@@ -126,24 +133,23 @@ impl Selection {
             let fraction = named.fraction_of(copy) * self.share_of(&copy.column).fraction();
             wanted_rows += rows_in_time;
             copied_rows += files[*number].rows as f64 * fraction;
-            let ScanFile { entry, rows, .. } = &files[*number];
-            let saving = match are_together && fraction == 1.0 {
+            match are_together && fraction == 1.0 {
                 true => -1.0,
-                false => rows_in_time as f64 * SAVING - *rows as f64 * fraction,
-            };
-            let timed = by_series
-                .and_then(|(it, column)| entry.rows_of_copy(*rows, column, it.times_of_keys()));
-            let in_parquet = ROWS_OF_A_TAIL + if are_together { 0 } else { rows_in_time };
-            timed.map_or(saving, |it| saving.max(in_parquet as f64 - it as f64))
+                false => rows_in_time as f64 * SAVING - files[*number].rows as f64 * fraction,
+            }
         };
-        let savings = Vec::from_iter(copies.iter().zip(in_time).map(saving));
+        let savings = Vec::from_iter(copies.iter().zip(in_time.iter().copied()).map(saving));
         // In series order, Parquet is read once for each pass, so the ends of a range are best left to the copies too.
         let takes_all = self.series_order.is_some() && savings.iter().sum::<f64>() >= 0.0;
         let link_rows = wanted_rows as f64 * SAVING * f64::from(SLOWNESS_WITHOUT_A_DISK);
         let takes_all = takes_all
             || self.is_on_cards && wanted_rows > MOST_FETCHED_ROWS && link_rows >= copied_rows;
-        for ((number, _), saving) in copies.into_iter().zip(savings) {
-            choices[number] = takes_all || saving >= 0.0;
+        for (((number, _), saving), rows_in_time) in copies.into_iter().zip(savings).zip(in_time) {
+            let in_parquet = ROWS_OF_A_TAIL + if are_together { 0 } else { rows_in_time };
+            let has_few = by_series
+                .and_then(|_| self.timed_rows_of_copy(&files[number]))
+                .is_some_and(|it| it <= in_parquet);
+            choices[number] = takes_all || saving >= 0.0 || has_few;
         }
         choices
     }

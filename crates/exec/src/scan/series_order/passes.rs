@@ -8,7 +8,7 @@ use arrow::datatypes::Schema;
 
 use super::most_bytes_at_one_instant;
 use crate::scan::copy::{NamedSeries, shared_by};
-use crate::scan::{ScanFile, Selection, Share, estimate};
+use crate::scan::{ScanFile, Selection, Share, estimate, skipping};
 
 /// About the most that one pass holds of the copies' rows, decoded.
 const PASS_BYTES: u64 = 32 << 20;
@@ -35,9 +35,12 @@ pub(in crate::scan) fn passes<'a>(
     let readings = schema.fields().iter().filter(|field| !series.contains(field.name()));
     let readings = Schema::new(Vec::from_iter(readings.cloned()));
     (most_held(&readings, &|_, copy| copy.most_rows.into()) <= 2 * PASS_BYTES).then_some(())?;
+    let is_timed =
+        skipping::times_by_series(snapshot.definition(), selection.filter.as_ref()).is_some();
     let bytes = most_held(schema, &|file, copy| {
         let fraction = named.fraction_of(copy) * selection.share_of(&copy.column).fraction();
-        (file.rows as f64 * fraction) as u64
+        let timed = is_timed.then(|| selection.timed_rows_of_copy(file)).flatten();
+        ((file.rows as f64 * fraction) as u64).min(timed.unwrap_or(u64::MAX))
     });
     let passes = bytes.div_ceil(PASS_BYTES).next_power_of_two() as usize;
     if passes == 1 {

@@ -25,20 +25,26 @@ use datafusion::common::tree_node::{Transformed, TreeNodeRecursion};
 use datafusion::common::{Column, DFSchema, Result};
 use datafusion::execution::SessionState;
 use datafusion::logical_expr::expr::AggregateFunction;
-use datafusion::logical_expr::{Aggregate, Expr, LogicalPlan, LogicalPlanBuilder};
+use datafusion::logical_expr::{Aggregate, Expr, ExprSchemable, LogicalPlan, LogicalPlanBuilder};
 use parquet::arrow::parquet_column;
 use parquet::basic::Encoding;
 
+use super::column_origins::table_columns;
 use super::repeatable::{has_subquery, is_repeatable};
+use super::window_totals::bucket_micros;
 use crate::catalog::PinnedTable;
 
-pub(super) use self::one_pass::{with_estimated_brackets, with_small_groups_in_two_passes};
+pub(super) use self::one_pass::with_estimated_brackets;
 pub use self::quantile::are_brackets;
 
 type Rule<'a> = &'a dyn Fn(&Aggregate) -> Result<Option<LogicalPlan>>;
 
 /// A group of fewer values than this is left to keep them all.
 pub const LARGE_GROUP_ROWS: u64 = 50_000;
+
+/// Each thread sees so little of a group of up to this many large ones, that the histograms of a third pass would
+/// be more to upload than the values which they spare.
+const MOST_LARGE_GROUPS_IN_ONE: u64 = 640;
 
 /// A column's values repeat if its dictionary takes less than a byte for this many rows.
 const ROWS_PER_DICTIONARY_BYTE: i64 = 8;
@@ -59,8 +65,36 @@ pub fn rewrite_for_tasks(
     large_group_rows: u64,
     spread_rows: u64,
 ) -> Result<Option<LogicalPlan>> {
-    let quantiles = |it: &_| quantile::rewrite(it, large_group_rows, u64::MAX, spread_rows);
+    let quantiles = |it: &_| {
+        let are_small =
+            spread_rows / least_groups(state, it)? / MOST_LARGE_GROUPS_IN_ONE <= large_group_rows;
+        quantile::rewrite(it, large_group_rows, u64::MAX, if are_small { 0 } else { spread_rows })
+    };
     rewrite_by(&[&distinct::rewrite, &quantiles], state, plan)
+}
+
+/// About how many groups `aggregate` has at the least, by those of its keys that are series or buckets of time.
+fn least_groups(state: &SessionState, aggregate: &Aggregate) -> Result<u64> {
+    let (mut series, mut buckets, input) = (1, 1, &*aggregate.input);
+    for key in aggregate.group_expr.iter().map(|it| it.clone().unalias()) {
+        let columns = Vec::from_iter(key.column_refs().into_iter().cloned());
+        let Some((source, names)) = table_columns(input, columns)? else { continue };
+        match (&names[..], bucket_micros(state, &key, input)) {
+            ([name], Some(micros)) => {
+                buckets = source.buckets(name, micros).unwrap_or(1).max(buckets)
+            }
+            // Nothing is known of how many values any other series column has, if that is text.
+            ([name], None)
+                if key.try_as_col().is_some()
+                    && (source.stored_by().as_ref() == Some(name)
+                        || key.get_type(input.schema())?.is_integer()) =>
+            {
+                series = source.series_values(name).unwrap_or(1).max(series);
+            }
+            _ => {}
+        }
+    }
+    Ok(series.saturating_mul(buckets))
 }
 
 /// The optimised `plan` with its quantiles in two passes, if it has one of a stored column whose values
@@ -71,7 +105,7 @@ pub async fn with_quantiles_in_two_passes(
     expected_rows: u64,
 ) -> Result<Option<LogicalPlan>> {
     for (file, column) in samples(plan, quantile::is_of_a_column)?.into_iter().flatten() {
-        if repeats(&*Reader::of(&state.task_ctx())?, &file, &column).await != Some(true) {
+        if dictionary_bytes(&*Reader::of(&state.task_ctx())?, &file, &column).await.is_none() {
             let rule = |it: &_| quantile::rewrite(it, LARGE_GROUP_ROWS, expected_rows, 0);
             return rewrite_by(&[&rule], state, plan);
         }
@@ -109,7 +143,7 @@ pub async fn is_called_for(state: &SessionState, plan: &LogicalPlan) -> Result<b
     let reader = Reader::of(&state.task_ctx())?;
     for sample in kept {
         match sample {
-            Some((file, column)) if repeats(&reader, &file, &column).await == Some(true) => {}
+            Some((file, column)) if dictionary_bytes(&reader, &file, &column).await.is_some() => {}
             _ => return Ok(true),
         }
     }
@@ -134,7 +168,7 @@ fn samples(
 
 /// The one column that `values` are made from, and the largest file of its table. That is the same
 /// file from query to query, so its footer is at hand.
-fn sample(values: &Expr, input: &LogicalPlan) -> Option<(ScanFile, String)> {
+pub(super) fn sample(values: &Expr, input: &LogicalPlan) -> Option<(ScanFile, String)> {
     let [Column { name, .. }] = Vec::from_iter(values.column_refs())[..] else { return None };
     let mut file = None;
     let visited = input.apply(|node| {
@@ -150,7 +184,12 @@ fn sample(values: &Expr, input: &LogicalPlan) -> Option<(ScanFile, String)> {
     Some((ScanFile::from(&*visited.ok().and(file)?), name.clone()))
 }
 
-async fn repeats(reader: &Reader, file: &ScanFile, column: &str) -> Option<bool> {
+/// The size of the dictionary of `column`, if its values repeat.
+pub(super) async fn dictionary_bytes(
+    reader: &Reader,
+    file: &ScanFile,
+    column: &str,
+) -> Option<u64> {
     let footer = reader.footer(file).await?;
     let (leaf, _) = parquet_column(footer.parquet_schema(), footer.schema(), column)?;
     let row_group = footer.metadata().row_groups().iter().max_by_key(|it| it.num_rows())?;
@@ -158,7 +197,8 @@ async fn repeats(reader: &Reader, file: &ScanFile, column: &str) -> Option<bool>
     let dictionary_bytes = chunk.data_page_offset() - chunk.dictionary_page_offset()?;
     // One that overflowed holds only the first values, and if they are regular it compresses well.
     let holds_all = chunk.page_encoding_stats_mask()?.is_only(Encoding::RLE_DICTIONARY);
-    Some(holds_all && dictionary_bytes * ROWS_PER_DICTIONARY_BYTE < row_group.num_rows())
+    (holds_all && dictionary_bytes * ROWS_PER_DICTIONARY_BYTE < row_group.num_rows())
+        .then_some(dictionary_bytes as u64)
 }
 
 fn call(expr: &Expr) -> Option<&AggregateFunction> {

@@ -1,4 +1,4 @@
-//! Sparing quantiles some of their passes, by a [`Preview`] of the rows from summaries.
+//! Quantiles in one pass, after a [`Preview`] of the rows from summaries.
 //!
 //! ```sql
 //! SELECT model, median(battery) FROM readings JOIN sensors USING (sensor) GROUP BY 1
@@ -8,8 +8,6 @@
 //! values that are [confined](super::quantile) to them. Only an infinity can stand for a value outside, and whatever is made
 //! from one is not finite. So **a finite quantile is exact, however wrong the estimate was.** If any is not, the
 //! query fails before its first row, and the engine runs it again without estimates.
-//!
-//! Other quantiles need a pass to find their brackets. The preview may still show that they need no third.
 
 use std::sync::Arc;
 
@@ -29,14 +27,10 @@ use datafusion::logical_expr::{
     Signature, Volatility,
 };
 use futures::future::try_join_all;
-use serde::Serialize;
-use serde::de::DeserializeOwned;
 
 use super::estimate::{Cell, Group};
-use super::quantile::{self, Quantile, Quantiles};
-use super::{
-    LARGE_GROUP_ROWS, can_read_again, column, named_like, optimised_again, repeats, sample,
-};
+use super::quantile::{Quantile, Quantiles};
+use super::{can_read_again, column, dictionary_bytes, named_like, optimised_again, sample};
 use crate::optimizer::Planning;
 use crate::optimizer::planning::TIME_LIMIT;
 use crate::optimizer::pre_evaluation::known;
@@ -56,12 +50,6 @@ const MARGINS: [f64; 2] = [0.03, 0.12];
 /// So many times fewer values than may be kept are cheap.
 const THRIFT: f64 = 3.0;
 
-/// Fewer rows than this seldom get a third pass in any case.
-const LEAST_ROWS_OF_THREE_PASSES: u64 = 1 << 30;
-/// Each thread sees so little of a group of up to this size, that the histograms of another pass would
-/// be more to upload than the values which they spare.
-const MOST_GROUP_ROWS_IN_TWO_PASSES: f64 = 256e6;
-
 const MOST_AGGREGATES: usize = 4;
 const ARE_EXACT: &str = "__are_exact";
 
@@ -71,30 +59,6 @@ pub(crate) async fn with_estimated_brackets(
     packs: &Indexes,
     plan: &LogicalPlan,
 ) -> Result<Option<LogicalPlan>> {
-    // These might yield rows from elsewhere before a bracket is found to have missed.
-    let is_barred =
-        |it: &LogicalPlan| matches!(it, LogicalPlan::Union(_) | LogicalPlan::RecursiveQuery(_));
-    let rule = |it| async move { estimated(planning, packs, &it).await };
-    rewrite(planning, plan, is_barred, rule).await
-}
-
-/// The optimised `plan`, with those of its quantiles in two passes that have very many rows, but only in small groups.
-pub(crate) async fn with_small_groups_in_two_passes(
-    planning: &Planning,
-    packs: &Indexes,
-    plan: &LogicalPlan,
-) -> Result<Option<LogicalPlan>> {
-    let rule = |it| async move { in_two_passes(planning, packs, &it).await };
-    rewrite(planning, plan, |_| false, rule).await
-}
-
-/// `plan`, after `rule` has had each aggregate of quantiles that is not below an operator that `is_barred`.
-async fn rewrite<Outcome: Future<Output = Result<Option<LogicalPlan>>>>(
-    planning: &Planning,
-    plan: &LogicalPlan,
-    is_barred: fn(&LogicalPlan) -> bool,
-    rule: impl Fn(Aggregate) -> Outcome,
-) -> Result<Option<LogicalPlan>> {
     let walk = |replacement: &mut dyn FnMut(&Aggregate) -> Option<LogicalPlan>| {
         plan.clone().transform_down(|node| {
             let other = match &node {
@@ -103,57 +67,25 @@ async fn rewrite<Outcome: Future<Output = Result<Option<LogicalPlan>>>>(
                 {
                     replacement(it)
                 }
-                other if is_barred(other) => None,
+                // These might yield rows from elsewhere before a bracket is found to have missed.
+                LogicalPlan::Union(_) | LogicalPlan::RecursiveQuery(_) => None,
                 _ => return Ok(Transformed::no(node)),
             };
             Ok(Transformed::new(other.unwrap_or(node), true, TreeNodeRecursion::Jump))
         })
     };
-    let mut outcomes = Vec::new();
+    let mut aggregates = Vec::new();
     walk(&mut |aggregate| {
-        outcomes.extend((outcomes.len() < MOST_AGGREGATES).then(|| rule(aggregate.clone())));
+        aggregates.extend((aggregates.len() < MOST_AGGREGATES).then(|| aggregate.clone()));
         None
     })?;
-    let outcomes = try_join_all(outcomes).await?;
+    let outcomes = aggregates.iter().map(|it| estimated(planning, packs, it));
+    let outcomes = try_join_all(Vec::from_iter(outcomes)).await?;
     if outcomes.iter().all(Option::is_none) {
         return Ok(None);
     }
     let mut outcomes = outcomes.into_iter();
     optimised_again(&planning.state, walk(&mut |_| outcomes.next().flatten())?.data).map(Some)
-}
-
-/// What `step` finds out about `aggregate`, if it does so in time.
-async fn learn<T: Serialize + DeserializeOwned>(
-    planning: &Planning,
-    (what, aggregate): (&str, &Aggregate),
-    step: impl Future<Output = Result<Option<T>>>,
-) -> Result<Option<T>> {
-    let key = format!("{what} of {}", LogicalPlan::Aggregate(aggregate.clone()).display_indent());
-    let step = async { planning.env.timeout(TIME_LIMIT, step).await.unwrap_or(Ok(None)) };
-    planning.learn(&key, step).await
-}
-
-async fn in_two_passes(
-    planning: &Planning,
-    packs: &Indexes,
-    aggregate: &Aggregate,
-) -> Result<Option<LogicalPlan>> {
-    let keys = aggregate.group_expr.len();
-    let rows_if_in_small_groups = async {
-        let Some(preview) = Preview::of(planning, packs, aggregate)? else { return Ok(None) };
-        let rows = preview.raw_rows()?;
-        if rows < LEAST_ROWS_OF_THREE_PASSES || keys == 0 {
-            return Ok(None);
-        }
-        let Some(seen) = preview.read(&[State::Rows]).await? else { return Ok(None) };
-        let (groups, firsts) = groups_of(&seen.cells, keys)?;
-        let mut sizes = vec![seen.unseen_rows as f64; firsts.len()];
-        let counts = doubles(seen.cells.column(keys))?;
-        groups.iter().zip(&counts).for_each(|(&group, rows)| sizes[group] += rows.unwrap_or(0.0));
-        Ok(sizes.iter().all(|&it| it <= MOST_GROUP_ROWS_IN_TWO_PASSES).then_some(rows))
-    };
-    let rows = learn(planning, ("groups", aggregate), rows_if_in_small_groups).await?;
-    rows.map_or(Ok(None), |rows| quantile::rewrite(aggregate, LARGE_GROUP_ROWS, rows, 0))
 }
 
 async fn estimated(
@@ -192,9 +124,9 @@ async fn estimated(
         }
         Ok(all.iter().all(|it| it.len() <= known::MOST_BYTES).then_some(all))
     };
-    let Some(all) = learn(planning, ("brackets", aggregate), estimate).await? else {
-        return Ok(None);
-    };
+    let key = format!("brackets of {}", LogicalPlan::Aggregate(aggregate.clone()).display_indent());
+    let estimate = async { planning.env.timeout(TIME_LIMIT, estimate).await.unwrap_or(Ok(None)) };
+    let Some(all) = planning.learn(&key, estimate).await? else { return Ok(None) };
     let mut rows = quantiles.rows()?;
     for (number, (brackets, alike)) in all.iter().zip(&by_values).enumerate() {
         let keys = aggregate.schema.fields()[..aggregate.group_expr.len()].iter().enumerate();
@@ -228,8 +160,8 @@ async fn unrounded_reading(
     let Some((file, _)) = sample(&column(reading.clone()), &aggregate.input) else {
         return Ok(None);
     };
-    let repeats = repeats(&*Reader::of(&planning.state.task_ctx())?, &file, &reading).await;
-    Ok((repeats != Some(true)).then_some(reading))
+    let reader = Reader::of(&planning.state.task_ctx())?;
+    Ok(dictionary_bytes(&reader, &file, &reading).await.is_none().then_some(reading))
 }
 
 /// The keys of each group, and the ends of its bracket for each of some `quantiles` of `reading`. `None` if

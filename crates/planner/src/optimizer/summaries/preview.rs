@@ -4,14 +4,16 @@
 
 use std::collections::BTreeSet;
 
+use arrow::array::RecordBatch;
 use datafusion::common::Result;
+use datafusion::execution::memory_pool::{MemoryConsumer, MemoryReservation};
 use datafusion::logical_expr::{Aggregate, Expr, LogicalPlanBuilder, lit};
 
 use super::cells::Cells;
 use super::cover::{Cover, Coverer, Reads};
 use super::lineage::{Trace, column_of_table, mentions};
 use super::needs::Needs;
-use super::{Draft, Planner, Report, readings};
+use super::{Draft, Planner, readings};
 use crate::optimizer::Planning;
 use crate::summary::packs::Indexes;
 use crate::summary::state::State;
@@ -20,6 +22,8 @@ use crate::summary::state::State;
 const MOST_RAW_ROWS: u64 = 128 << 10;
 /// More cells than this take a second or two on a thin link, and some tens of megabytes.
 const MOST_CELLS: u64 = 640 << 10;
+/// About what a cell takes while it is collected, and then beside what is made of it.
+const BYTES_PER_CELL: usize = 128;
 
 pub(crate) struct Preview<'a> {
     planning: &'a Planning,
@@ -33,9 +37,10 @@ pub(crate) struct Preview<'a> {
 
 /// A row for each cell, with the keys of its group and then some of its states.
 pub(crate) struct Seen {
-    pub(crate) cells: arrow::array::RecordBatch,
+    pub(crate) cells: RecordBatch,
     /// About how many rows of the table may be in none of them.
     pub(crate) unseen_rows: u64,
+    _memory: MemoryReservation,
 }
 
 impl<'a> Preview<'a> {
@@ -88,9 +93,16 @@ impl<'a> Preview<'a> {
     /// The cells with these `states`, if they are few and stand for most of the rows.
     pub(crate) async fn read(&self, states: &[State]) -> Result<Option<Seen>> {
         let Some((draft, unseen_rows)) = self.draft(states)? else { return Ok(None) };
-        let (plan, most) = (draft.finish(&self.planning.state)?, MOST_CELLS + MOST_RAW_ROWS);
-        let cells = self.planning.rows_if_light(plan, most as usize).await?;
-        Ok(cells.map(|cells| Seen { cells, unseen_rows }))
+        let (state, most) = (&self.planning.state, (MOST_CELLS + MOST_RAW_ROWS) as usize);
+        let memory = MemoryConsumer::new("Preview").register(&state.runtime_env().memory_pool);
+        if memory
+            .try_grow(most.min((draft.report.read_rows() - unseen_rows) as usize) * BYTES_PER_CELL)
+            .is_err()
+        {
+            return Ok(None);
+        }
+        let cells = self.planning.rows_if_light(draft.finish(state)?, most).await?;
+        Ok(cells.map(|cells| Seen { cells, unseen_rows, _memory: memory }))
     }
 
     fn draft(&self, states: &[State]) -> Result<Option<(Draft, u64)>> {
@@ -115,7 +127,7 @@ impl<'a> Preview<'a> {
         let keys = keys.map(|(number, it)| it.clone().unalias().alias(format!("key{{{number}}}")));
         let plan = LogicalPlanBuilder::from(trace.graft(&aggregate.input, cells, &names)?)
             .project(keys.chain(states.iter().map(State::column)))?;
-        Ok(Some((Draft::of(plan.build()?, Report::default()), unseen_rows)))
+        Ok(Some((Draft::of(plan.build()?, report), unseen_rows)))
     }
 
     fn series(&self) -> &[String] {

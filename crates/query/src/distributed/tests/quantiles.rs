@@ -87,3 +87,14 @@ async fn no_row_of_the_farm_is_shuffled_to_meet_its_brackets() {
         }
     }
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn small_groups_take_no_third_pass_however_many_they_are() {
+    let mut rig = history(4_320, 1_200, 3_000_000, 3).await;
+    rig.is_refined = true;
+    for (keys, passes) in [("sensor, date_trunc('week', ts)", 2), ("date_trunc('week', ts)", 3)] {
+        let sql = format!("SELECT {keys}, percentile_cont(exp(x), 0.95) FROM t GROUP BY {keys}");
+        let sizes = Sizes { low_memory_group_rows: Some(LARGE_GROUP_ROWS), ..farm(1) };
+        assert_eq!(passes_of(&rig.plan(&sql, sizes).await.unwrap()), passes, "{sql}");
+    }
+}

@@ -12,13 +12,13 @@ async fn a_pack_has_days_of_the_metrics_that_repeat_and_answers_for_the_counters
          WITH (time_column = 'ts', series = 'device,metric')",
     )
     .await;
-    // Each of 20 devices has eleven metrics with 20 values, and a counter. One more metric has no name.
+    // Each of 20 devices has eleven metrics with ten values, and a counter. One more metric has no name.
     for first_hour in (0..8).map(|file| 498_000 + 4 * file) {
         node.must(&format!(
             "INSERT INTO readings
              SELECT to_timestamp({first_hour} * 3600 + step * 10), 'd' || s % 20, nullif('m' || s / 20, 'm12'),
                CASE WHEN s < 20 THEN {first_hour} * 3600 + step * 10 WHEN step % 97 = 0 THEN NULL
-                    WHEN step = s THEN 'NaN'::DOUBLE ELSE (step * 7 + s) % 20 / 4e0 - 1 END
+                    WHEN step = s THEN 'NaN'::DOUBLE ELSE (step * 7 + s) % 10 / 4e0 - 1 END
              FROM range(260) AS series(s), range(1440) AS steps(step)"
         ))
         .await;
@@ -26,7 +26,7 @@ async fn a_pack_has_days_of_the_metrics_that_repeat_and_answers_for_the_counters
     }
     let node = pack(&node).await;
     for (rows, is_lean) in [
-        ("metric = 'm3' AND value > 2.6", true),
+        ("metric = 'm3' AND value > 0.6", true),
         ("metric <> 'm0' AND ts >= '2026-10-24T00:00' AND ts < '2026-10-25T03:21:07'", true),
         ("metric IS NULL", true),
         ("metric = 'm0'", false),

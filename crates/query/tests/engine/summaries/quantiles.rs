@@ -91,6 +91,8 @@ async fn estimated_brackets_change_no_answer() {
 async fn a_bracket_that_holds_takes_one_pass_and_one_that_misses_takes_another_job() {
     let here = farm().await;
     let spread = Node::start(&here.store).spreading(Spreading::Always);
+    let explained = spread.ask("EXPLAIN SELECT median(volts) FROM readings").await.unwrap();
+    assert!(explained.last().unwrap().contains(CHECK), "{explained:?}");
     for (id, reading, more_jobs) in [("hit", "volts", 1), ("miss", "spiky", 2)] {
         // A condition on the result must not hide a miss.
         let sql = format!(
