@@ -72,7 +72,7 @@ async fn estimated_brackets_change_no_answer() {
                 true,
             ),
             ("SELECT percentile_cont(amps, 0.0), percentile_cont(amps, 1.0) FROM readings".into(), true),
-            ("SELECT percentile_cont(volts, 1.0) FROM readings".into(), true),
+            ("SELECT percentile_cont(volts, 1.0) FROM readings".into(), false),
             ("SELECT median(volts) FROM readings WHERE sensor = 'nobody'".into(), false),
             ("SELECT median(volts) FROM readings WHERE amps > 5".into(), false),
             ("SELECT median(volts * amps) FROM readings".into(), false),

@@ -98,8 +98,8 @@ fn questions() -> Vec<String> {
                        (SELECT ts FROM {rows} QUALIFY rank() OVER (PARTITION BY field ORDER BY {order}) <= 2)"
                 ),
                 _ => format!(
-                    "SELECT field, min(ts), top FROM (SELECT field, ts, {reading}, {extreme}({reading}) OVER (PARTITION BY field) AS top FROM {rows})
-                     WHERE {reading} = top GROUP BY field, top ORDER BY field"
+                    "SELECT field, min(ts), best FROM (SELECT field, ts, {reading}, {extreme}({reading}) OVER (PARTITION BY field) AS best FROM {rows})
+                     WHERE {reading} = best GROUP BY field, best ORDER BY field"
                 ),
             });
         }
@@ -136,19 +136,18 @@ async fn a_search_opens_no_data_file_and_few_copies() {
     let farm = farm().await;
     for (sql, most_copies) in [
         // One row of each group comes from cells.
-        ("SELECT DISTINCT ON (sensor) sensor, ts, volts FROM readings WHERE field = 3 ORDER BY sensor, volts, ts".into(), 0),
+        ("SELECT DISTINCT ON (sensor) sensor, ts, volts FROM readings WHERE field = 3 ORDER BY sensor, volts, ts", 0),
         (
-            "SELECT field, min(ts), heat FROM (SELECT field, ts, heat, max(heat) OVER (PARTITION BY field) AS top FROM readings)
-             WHERE heat = top GROUP BY field, heat".into(),
+            "SELECT field, min(ts), heat FROM (SELECT field, ts, heat, max(heat) OVER (PARTITION BY field) AS best FROM readings)
+             WHERE heat = best GROUP BY field, heat",
             0,
         ),
         // No ragged end is read, and the query need not show the time or the series.
-        (format!("SELECT ts, sensor, volts FROM readings WHERE {RANGE} ORDER BY volts DESC LIMIT 5"), 2),
-        (format!("SELECT volts FROM readings WHERE {RANGE} AND field = 2 ORDER BY volts LIMIT 5"), 2),
-        ("SELECT DISTINCT ON (field) * FROM readings ORDER BY field, volts, ts".into(), 1),
+        ("SELECT ts, sensor, volts FROM readings WHERE ts < '2026-10-24T09:20:30' ORDER BY volts DESC LIMIT 3", 2),
+        ("SELECT volts FROM readings WHERE ts > '2026-10-24T00:41:07' AND field = 2 ORDER BY volts LIMIT 3", 2),
+        ("SELECT DISTINCT ON (field) * FROM readings ORDER BY field, volts, ts", 1),
     ] {
-        let sql: String = sql;
-        let (keys, bytes) = fetched(&farm, &sql).await;
+        let (keys, bytes) = fetched(&farm, sql).await;
         let copies = keys.iter().filter(|it| it.ends_with(".series")).count();
         let opens_a_file = keys.iter().any(|it| it.starts_with("tables/"));
         assert!(!opens_a_file && copies <= most_copies && bytes < 2 << 20, "{sql}\n{keys:#?} {bytes}");
