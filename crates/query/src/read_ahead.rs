@@ -10,8 +10,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use apiary_exec::error::Result;
-use apiary_exec::runtime::rewrites::{Rewrite, Rewrites};
 use apiary_exec::runtime::Account;
+use apiary_exec::runtime::rewrites::{Rewrite, Rewrites};
 use apiary_exec::wire::Held;
 use apiary_planner::optimizer::{Keeper, Keeping, Planning};
 use apiary_swarm::Build;
@@ -219,8 +219,6 @@ impl Call for ReadAhead {
         };
         permit.run(open_files).await
     }
-}
-
 }
 
 #[cfg(test)]

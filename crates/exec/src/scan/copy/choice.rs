@@ -11,7 +11,7 @@ use datafusion::common::ScalarValue;
 use datafusion::physical_expr::utils::{Guarantee, LiteralGuarantee};
 
 use crate::scan::hands::Hands;
-use crate::scan::{ScanExec, ScanFile, Selection, Share, series_order, skipping};
+use crate::scan::{ScanExec, ScanFile, Selection, Share, Stretches, series_order, skipping};
 
 /// A row takes about this many times as many bytes in Parquet.
 const SAVING: f64 = 2.5;
@@ -24,9 +24,38 @@ const FEW_VALUES: usize = 8;
 /// With slices this short, that holds for only one value. The copy has those of two in half the requests, and fewer bytes.
 const SHORT_SLICE_MICROS: i64 = 60_000_000;
 
+/// Opening a file costs about as much more than opening its copy as reading so many rows does.
+const ROWS_OF_A_TAIL: u64 = 32 << 10;
+
 /// For each series column that a filter confines to a list of values, their hashes in order.
 #[derive(Default)]
 pub(in crate::scan) struct NamedSeries(BTreeMap<String, Vec<u32>>);
+
+/// A series column whose values a filter gives times of their own, and the hashes of those in order, with their times.
+pub(in crate::scan) struct TimedSeries(String, Vec<(u32, Stretches)>);
+
+impl TimedSeries {
+    pub(in crate::scan) fn of(selection: &Selection) -> Option<TimedSeries> {
+        let table = selection.snapshot.as_ref()?.definition();
+        let (test, column) = skipping::times_by_series(table, selection.filter.as_ref())?;
+        let data_type = selection.table_schema.field_with_name(column).ok()?.data_type();
+        let keys = test.keys().filter(|it| it.data_type() == data_type)?;
+        let mut all =
+            Vec::from_iter(series_hashes(&keys).into_iter().zip(test.times_of_keys().cloned()));
+        all.sort_by_key(|(hash, _)| *hash);
+        Some(TimedSeries(column.to_owned(), all))
+    }
+
+    pub(super) fn is_of(&self, copy: &SeriesCopy) -> bool {
+        self.0 == copy.column
+    }
+
+    /// Those hashes that are wanted of `file`, if its `copy` is in order of them.
+    pub(super) fn hashes(&self, file: &ScanFile, copy: &SeriesCopy) -> Option<Vec<u32>> {
+        let span = file.entry.span().filter(|_| self.is_of(copy))?;
+        Some(self.1.iter().filter(|(_, times)| times.touches(&span)).map(|it| it.0).collect())
+    }
+}
 
 impl NamedSeries {
     pub(in crate::scan) fn of(selection: &Selection) -> NamedSeries {
@@ -68,6 +97,13 @@ impl Selection {
         fields.into_iter().all(|field| !copy.left_out.contains(field.name()))
     }
 
+    /// About how many rows are read of the copy of `file`, if that is in order of [`TimedSeries`].
+    pub(in crate::scan) fn timed_rows_of_copy(&self, file: &ScanFile) -> Option<u64> {
+        let table = self.snapshot.as_ref()?.definition();
+        let (test, column) = skipping::times_by_series(table, self.filter.as_ref())?;
+        file.entry.rows_of_copy(file.rows, column, test.times_of_keys())
+    }
+
     /// For each of `files`, whether its copy is the cheaper to read.
     fn prefers_copies(&self, files: &[ScanFile]) -> Vec<bool> {
         let mut choices = vec![false; files.len()];
@@ -84,12 +120,13 @@ impl Selection {
         let (table, named) = (snapshot.definition(), NamedSeries::of(self));
         let (filter, portions) = (self.filter.as_ref(), self.portions.as_deref());
         let in_time = skipping::rows_in_time(table, &self.table_schema, &copied, filter, portions);
-        // A copy cannot tell which pages have a series at one time, and Parquet can.
+        // A copy has a series for all of the file's time together, and Parquet for each slice.
         let by_series = skipping::times_by_series(table, filter);
-        let in_time = copied.iter().zip(in_time).map(|(file, rows)| {
-            let most = by_series.map(|it| file.entry.rows_by_series(file.rows, it.times_of_keys()));
+        let in_time = Vec::from_iter(copied.iter().zip(in_time).map(|(file, rows)| {
+            let most =
+                by_series.map(|(it, _)| file.entry.rows_by_series(file.rows, it.times_of_keys()));
             rows.min(most.unwrap_or(rows))
-        });
+        }));
         let first_named = table.options.series.first().and_then(|it| named.hashes(it));
         let are_together =
             !self.is_for_tasks && first_named.is_some_and(|it| it.len() <= FEW_VALUES);
@@ -106,14 +143,18 @@ impl Selection {
                 false => rows_in_time as f64 * SAVING - files[*number].rows as f64 * fraction,
             }
         };
-        let savings = Vec::from_iter(copies.iter().zip(in_time).map(saving));
+        let savings = Vec::from_iter(copies.iter().zip(in_time.iter().copied()).map(saving));
         // In series order, Parquet is read once for each pass, so the ends of a range are best left to the copies too.
         let takes_all = self.series_order.is_some() && savings.iter().sum::<f64>() >= 0.0;
         let link_rows = wanted_rows as f64 * SAVING * f64::from(SLOWNESS_WITHOUT_A_DISK);
         let takes_all = takes_all
             || self.is_on_cards && wanted_rows > MOST_FETCHED_ROWS && link_rows >= copied_rows;
-        for ((number, _), saving) in copies.into_iter().zip(savings) {
-            choices[number] = takes_all || saving >= 0.0;
+        for (((number, _), saving), rows_in_time) in copies.into_iter().zip(savings).zip(in_time) {
+            let in_parquet = ROWS_OF_A_TAIL + if are_together { 0 } else { rows_in_time };
+            let has_few = by_series
+                .and_then(|_| self.timed_rows_of_copy(&files[number]))
+                .is_some_and(|it| it <= in_parquet);
+            choices[number] = takes_all || saving >= 0.0 || has_few;
         }
         choices
     }

@@ -8,6 +8,7 @@ mod mergers;
 mod open;
 mod places;
 mod shards;
+mod unrepeated;
 
 use apiary_upkeep::packs;
 
