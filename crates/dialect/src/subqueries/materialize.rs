@@ -3,7 +3,7 @@
 //! The domain of a subquery is a second reading of its outer query. But a `LIMIT` may choose other
 //! rows the second time, and a sum of floats may end in other digits. An outer row would then find
 //! no key of its own, and get a wrong answer. So both readings of such a query are of one result,
-//! which is held in memory as far as it is small, and beyond that on disk. Other nodes cannot share it, so the query is not spread.
+//! which is held in memory as far as it is small, and beyond that on disk. In a query that is spread it is a stage.
 
 use std::cmp::Ordering;
 use std::fmt;
@@ -34,6 +34,7 @@ use datafusion::physical_plan::{
 };
 use datafusion::physical_planner::{ExtensionPlanner, PhysicalPlanner};
 use futures::TryStreamExt;
+use futures::future::ready;
 use tokio::sync::OnceCell;
 
 type Plan = Arc<dyn ExecutionPlan>;
@@ -142,7 +143,7 @@ impl ExtensionPlanner for PlanMaterialize {
         _: &PhysicalPlanningContext,
     ) -> Result<Option<Plan>> {
         let node = node.as_any().downcast_ref::<Materialize>();
-        Ok(node.map(|node| MaterializeExec::of(node.result.clone(), Arc::clone(&inputs[0]))))
+        Ok(node.map(|node| MaterializeExec::of(node.result.clone(), Arc::clone(&inputs[0]), 1)))
     }
 }
 
@@ -154,10 +155,25 @@ pub struct MaterializeExec {
 }
 
 impl MaterializeExec {
-    fn of(result: Slot, input: Plan) -> Plan {
+    /// The rows of `input` in so many `partitions`, which are worked out once for all who share what is returned.
+    pub fn named(name: &str, input: Plan, partitions: usize) -> Plan {
+        MaterializeExec::of(Slot { name: name.to_owned(), rows: Arc::default() }, input, partitions)
+    }
+
+    /// The same in all of its copies, and in nothing else of the statement.
+    pub fn result_name(&self) -> &str {
+        &self.result.name
+    }
+
+    /// The same result, with its batches dealt among so many `partitions`.
+    pub fn in_partitions(&self, partitions: usize) -> Plan {
+        MaterializeExec::of(self.result.clone(), Arc::clone(&self.input), partitions)
+    }
+
+    fn of(result: Slot, input: Plan, partitions: usize) -> Plan {
         let properties = PlanProperties::new(
             EquivalenceProperties::new(input.schema()),
-            Partitioning::UnknownPartitioning(1),
+            Partitioning::UnknownPartitioning(partitions),
             EmissionType::Final,
             Boundedness::Bounded,
         );
@@ -198,7 +214,11 @@ async fn hold(input: Plan, context: Arc<TaskContext>) -> Result<Arc<Held>> {
 }
 
 impl ExecutionPlan for MaterializeExec {
-    fn execute(&self, _: usize, context: Arc<TaskContext>) -> Result<SendableRecordBatchStream> {
+    fn execute(
+        &self,
+        partition: usize,
+        context: Arc<TaskContext>,
+    ) -> Result<SendableRecordBatchStream> {
         let (rows, input) = (Arc::clone(&self.result.rows), Arc::clone(&self.input));
         // In a task of its own, since other copies wait for it even if this one is no longer polled.
         let fill = SpawnedTask::spawn(async move {
@@ -217,6 +237,8 @@ impl ExecutionPlan for MaterializeExec {
                 }
             }
         };
+        let mut turns = (0..self.properties.partitioning.partition_count()).cycle();
+        let batches = batches.try_filter(move |_| ready(turns.next() == Some(partition)));
         Ok(Box::pin(RecordBatchStreamAdapter::new(self.schema(), batches)))
     }
 
@@ -237,7 +259,8 @@ impl ExecutionPlan for MaterializeExec {
     }
 
     fn with_new_children(self: Arc<Self>, mut children: Vec<Plan>) -> Result<Plan> {
-        Ok(MaterializeExec::of(self.result.clone(), children.swap_remove(0)))
+        let partitions = self.properties.partitioning.partition_count();
+        Ok(MaterializeExec::of(self.result.clone(), children.swap_remove(0), partitions))
     }
 
     fn apply_expressions(

@@ -7,7 +7,7 @@
 //!
 //! DataFusion runs a `WITH` query wherever it is named, and doubles are added in no fixed order. The
 //! two means of the driest field may then differ in their last digit, and no field is found. So both
-//! are read from [one result](super::materialize). That keeps the query on one node, which is why
+//! are read from [one result](super::materialize). That keeps conditions from narrowing what is read, which is why
 //! totals that are only shown, or compared with something else, are left as they are.
 
 use std::collections::{BTreeSet, HashMap};

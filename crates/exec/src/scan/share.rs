@@ -45,6 +45,11 @@ impl Share {
         Share { start, end: self.end.min(other.end).max(start) }
     }
 
+    /// Whether some value can be in both.
+    pub fn meets(self, other: Share) -> bool {
+        self.start.max(other.start) < self.end.min(other.end)
+    }
+
     pub(super) fn fraction(self) -> f64 {
         (self.end - self.start) as f64 / HASHES as f64
     }

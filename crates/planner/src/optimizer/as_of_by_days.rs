@@ -9,8 +9,9 @@
 //!                                                    the last row of b for each k and day
 //! ```
 //!
-//! This is for tasks, whose cards hold some days of some series. Both sides of the lower join are on the same card,
-//! and every task can hold the right side of the upper. A join that looks ahead has the first rows of the days.
+//! This is for tasks, whose cards hold some days of some series. Every task can hold the right side of the upper join.
+//! If the sides are joined by series, both sides of the lower are on the same card. Otherwise each tile is sent the right
+//! rows of its time, and a few hours take the place of the day. A join that looks ahead has the first rows of the days.
 
 use apiary_dialect::session::optimize_again;
 use apiary_dialect::time_series::AsOfJoin;
@@ -18,7 +19,7 @@ use apiary_dialect::time_series::as_of::Sides;
 use apiary_exec::tree::Walk;
 use arrow::datatypes::{DataType, Schema};
 use datafusion::common::tree_node::Transformed;
-use datafusion::common::{Column, DFSchema, Result};
+use datafusion::common::{Column, DFSchema, Result, ScalarValue};
 use datafusion::execution::{FunctionRegistry, SessionState};
 use datafusion::logical_expr::utils::conjunction;
 use datafusion::logical_expr::{
@@ -26,11 +27,13 @@ use datafusion::logical_expr::{
 };
 
 use super::as_of::{is_narrowed, nearest};
-use super::column_origins::table_columns;
+use super::column_origins::{Origin, origins};
 
 /// Every task downloads a row for each series and day, and holds them all.
 const MOST_ENDS: u64 = 500_000;
 const DAY_MICROS: u64 = 86_400_000_000;
+/// A task holds the right rows of so long at once, of all series.
+const HOURS_MICROS: u64 = DAY_MICROS / 6;
 
 /// The columns of the rows at the ends of the days have names that begin with this.
 const END_PREFIX: &str = "__end_of_day_";
@@ -58,14 +61,20 @@ fn by_days(state: &SessionState, join: &AsOfJoin) -> Result<Option<LogicalPlan>>
     let columns = keys.iter().chain([&time]).map(|it| it.right.try_as_col().cloned());
     let Some(columns) = columns.collect::<Option<Vec<_>>>() else { return Ok(None) };
     let (rows, beyond) = within_and_beyond(&join.right)?;
-    if !matches!(time.left.get_type(join.left.schema())?, DataType::Timestamp(..))
-        || !is_on_tiles(&rows, &columns)?
-    {
+    let has_time = matches!(time.left.get_type(join.left.schema())?, DataType::Timestamp(..));
+    let is_by_series = is_stored_by_one_of(&join.left, keys.iter().map(|it| it.left))?
+        && is_stored_by_one_of(&rows, keys.iter().map(|it| it.right))?;
+    let widths = &[HOURS_MICROS, DAY_MICROS][usize::from(is_by_series)..];
+    let Some(micros) = width_with_few_ends(&rows, &columns, widths)?.filter(|_| has_time) else {
         return Ok(None);
-    }
+    };
 
     let day = |time: &Expr| {
-        Result::<_>::Ok(state.udf("date_trunc")?.call(vec![lit("day"), time.clone()]))
+        let (function, width) = match micros {
+            DAY_MICROS => ("date_trunc", lit("day")),
+            _ => ("date_bin", lit(ScalarValue::new_interval_mdn(0, 0, micros as i64 * 1_000))),
+        };
+        Result::<_>::Ok(state.udf(function)?.call(vec![width, time.clone()]))
     };
     let on = |right: &dyn Fn(&Column) -> Result<Expr>| {
         let compare = |(it, column): (&Sides, _)| {
@@ -131,16 +140,25 @@ fn within_and_beyond(right: &LogicalPlan) -> Result<(LogicalPlan, Option<Logical
     }
 }
 
-/// Whether `columns` of `rows` are what a table's copies are ordered by and its time, and it has not too many of
-/// those series and days.
-fn is_on_tiles(rows: &LogicalPlan, columns: &[Column]) -> Result<bool> {
-    let Some((source, names)) = table_columns(rows, columns.to_vec())? else { return Ok(false) };
-    let [series, time] = &names[..] else { return Ok(false) };
-    let ends = source
-        .series_values(series)
-        .zip(source.buckets(time, DAY_MICROS))
-        .and_then(|(series, days)| series.checked_mul(days));
-    Ok(source.stored_by().as_ref() == Some(series)
-        && !Expr::from(columns[0].clone()).get_type(rows.schema())?.is_floating()
-        && ends.is_some_and(|it| it <= MOST_ENDS))
+/// Whether one of `keys` is what the copies of the table that `rows` reads are ordered by.
+fn is_stored_by_one_of<'a>(rows: &LogicalPlan, keys: impl Iterator<Item = &'a Expr>) -> Result<bool> {
+    let keys = keys.filter_map(Expr::try_as_col).cloned().collect();
+    let Some((source, origins)) = origins(rows, keys)? else { return Ok(false) };
+    let stored = source.stored_by();
+    Ok(origins.iter().any(|it| matches!(it, Origin::Table(name) if Some(name) == stored.as_ref())))
+}
+
+/// The first of `widths` of which `rows` have not too many ends. The last of `columns` must be the time of their table,
+/// and the others must follow from the series.
+fn width_with_few_ends(rows: &LogicalPlan, columns: &[Column], widths: &[u64]) -> Result<Option<u64>> {
+    let Some((source, origins)) = origins(rows, columns.to_vec())? else { return Ok(None) };
+    let Some((Origin::Table(time), keys)) = origins.split_last() else { return Ok(None) };
+    let values = keys.iter().zip(columns).map(|(origin, key)| match origin {
+        _ if Expr::from(key.clone()).get_type(rows.schema()).ok()?.is_floating() => None,
+        Origin::Table(name) => source.series_values(name),
+        Origin::SmallTable => source.series_values(&source.stored_by()?),
+    });
+    let series = values.into_iter().try_fold(1, |most, it| Some(it?.max(most)));
+    let ends = |micros| series?.checked_mul(source.buckets(time, micros)?);
+    Ok(widths.iter().copied().find(|&micros| ends(micros).is_some_and(|it| it <= MOST_ENDS)))
 }

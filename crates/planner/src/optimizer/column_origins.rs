@@ -9,7 +9,7 @@
 
 use apiary_exec::scan::estimate;
 use datafusion::common::{Column, JoinType, Result};
-use datafusion::logical_expr::{Join, LogicalPlan, TableScan};
+use datafusion::logical_expr::{Expr, Join, LogicalPlan, LogicalPlanBuilder, TableScan, ident};
 
 use super::pre_evaluation::{are_known_rows, is_large_table};
 use super::repeatable::{any_node, has_subquery, is_repeatable};
@@ -39,6 +39,10 @@ impl Source<'_> {
     pub(super) fn buckets(&self, name: &str, micros: u64) -> Option<u64> {
         let files = self.table.files_around(self.scan).in_order();
         estimate::buckets(&self.table.snapshot, files, name, micros)
+    }
+
+    pub(super) fn time_column(&self) -> Option<&String> {
+        self.table.snapshot.definition().options.time_column.as_ref()
     }
 
     /// The series column by which the copies are in order.
@@ -97,8 +101,47 @@ pub(super) fn origins(
     }
 }
 
+/// `plan` with one more column of this `name`, which has the time of its large table.
+pub(super) fn with_time(plan: &LogicalPlan, name: &str) -> Result<Option<LogicalPlan>> {
+    with_column(plan, name, &|node| {
+        let LogicalPlan::TableScan(scan) = node else { return Ok(None) };
+        let table = PinnedTable::of(scan).map(|table| Source { table, scan });
+        let Some(time) = table.as_ref().and_then(Source::time_column) else { return Ok(None) };
+        let (table, source) = (scan.table_name.clone(), scan.source.clone());
+        let all = LogicalPlanBuilder::scan_with_filters(table, source, None, scan.filters.clone())?;
+        let columns = node.schema().columns().into_iter().map(Expr::from);
+        all.project(columns.chain([ident(time).alias(name)]))?.build().map(Some)
+    })
+}
+
+/// `plan` with one more column of this `name`. It comes from the first operator on the way down for which `widen` has one
+/// with that column.
+pub(super) fn with_column(
+    plan: &LogicalPlan,
+    name: &str,
+    widen: &dyn Fn(&LogicalPlan) -> Result<Option<LogicalPlan>>,
+) -> Result<Option<LogicalPlan>> {
+    use LogicalPlan::{Filter, Projection, SubqueryAlias, Window};
+    if let Some(wider) = widen(plan)? {
+        return Ok(Some(wider));
+    }
+    let input = match plan {
+        Filter(_) | SubqueryAlias(_) | Projection(_) | Window(_) => plan.inputs()[0],
+        LogicalPlan::Join(join) if let Some(large) = large_side(join)? => large,
+        _ => return Ok(None),
+    };
+    let Some(wider) = with_column(input, name, widen)? else { return Ok(None) };
+    if let Projection(projection) = plan {
+        let columns = projection.expr.iter().cloned().chain([ident(name)]);
+        return LogicalPlanBuilder::from(wider).project(columns)?.build().map(Some);
+    }
+    let inputs = plan.inputs().into_iter();
+    let inputs = inputs.map(|it| if std::ptr::eq(it, input) { &wider } else { it }.clone());
+    plan.with_new_exprs(plan.expressions(), inputs.collect()).map(Some)
+}
+
 /// The column of `input` whose values this `column` of `plan` has.
-fn column_below(plan: &LogicalPlan, input: &LogicalPlan, column: Column) -> Option<Column> {
+pub(super) fn column_below(plan: &LogicalPlan, input: &LogicalPlan, column: Column) -> Option<Column> {
     let position = plan.schema().maybe_index_of_column(&column)?;
     match plan {
         LogicalPlan::SubqueryAlias(_) => Some(input.schema().qualified_field(position).into()),

@@ -32,7 +32,7 @@ use datafusion::logical_expr::{
 
 use super::column_origins::table_columns;
 use super::series_order::bucket_of;
-use super::window_totals::{MOST_TOTALS, bucket_micros};
+use super::window_totals::bucket_micros;
 
 const DAY_MICROS: u64 = 86_400_000_000;
 const LEAST_DAYS: u64 = 2;
@@ -188,7 +188,7 @@ fn by_days(state: &SessionState, window: &Window) -> Result<Option<LogicalPlan>>
 }
 
 /// Whether `order` begins with the time of a table that has some days of copies, and `keys` are its series columns
-/// and perhaps a long bucket of that time, and there are not too many totals.
+/// and perhaps a long bucket of that time.
 fn is_worth_carrying(
     state: &SessionState,
     input: &LogicalPlan,
@@ -210,10 +210,6 @@ fn is_worth_carrying(
     };
     let Some((source, names)) = table_columns(input, keys)? else { return Ok(false) };
     let (time, series) = names.split_last().expect("there is the time");
-    let days = source.buckets(time, DAY_MICROS).filter(|&days| days >= LEAST_DAYS);
-    let totals = series.iter().map(|it| source.series_values(it)).chain([days]);
-    Ok(totals
-        .into_iter()
-        .try_fold(1, |all: u64, it| all.checked_mul(it?))
-        .is_some_and(|it| it <= MOST_TOTALS))
+    Ok(source.buckets(time, DAY_MICROS).is_some_and(|days| days >= LEAST_DAYS)
+        && series.iter().all(|it| source.series_values(it).is_some()))
 }

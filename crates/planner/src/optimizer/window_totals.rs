@@ -39,9 +39,6 @@ const LEAST_ROWS: u64 = 20_000;
 /// Shorter buckets may be too many for a hash join.
 const SHORTEST_BUCKET_MICROS: u64 = 60_000_000;
 
-/// Every task downloads a total for each series and bucket.
-pub(super) const MOST_TOTALS: u64 = 1_000_000;
-
 /// Says whether a window over these rows with these calls is better as a join, given whether an operator above it may keep only
 /// some of its rows.
 type Suits<'a> = &'a dyn Fn(&LogicalPlan, &[WindowFunction], bool) -> Result<bool>;
@@ -84,7 +81,7 @@ pub fn rewrite_for_tasks(state: &SessionState, plan: &LogicalPlan) -> Result<Opt
         };
         let is_in_a_share = source.stored_by().is_some_and(|it| names.contains(&it));
         let is_in_a_tile = is_in_a_share && keys.into_iter().any(is_in_a_day);
-        Ok(!is_in_a_tile && totals.is_some_and(|it| it <= MOST_TOTALS))
+        Ok(!is_in_a_tile && totals.is_some())
     })
 }
 

@@ -6,17 +6,20 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use apiary_bucket::Bucket;
-use apiary_exec::scan::{ScanExec, Stretches};
+use apiary_dialect::subqueries::MaterializeExec;
+use apiary_exec::scan::{ScanExec, Share, Stretches};
 use apiary_planner::optimizer::fusion::in_turn;
 use apiary_planner::optimizer::series_order::reach_of;
 use datafusion::common::{Result, internal_datafusion_err};
 use datafusion::execution::TaskContext;
+use datafusion::physical_plan::repartition::RepartitionExec;
 use datafusion::physical_plan::stream::EmptyRecordBatchStream;
 use datafusion::physical_plan::{
-    ExecutionPlanProperties, replace_children_if_necessary as with_children,
+    ExecutionPlanProperties, Partitioning, replace_children_if_necessary as with_children,
 };
 
 use super::by_time;
+use super::cut::stage_inputs;
 use super::exchange::Reader;
 use super::fork::Fork;
 use super::halos;
@@ -29,6 +32,8 @@ use super::proof::{self, Checksum, Coverage, Proven};
 use super::sizes::TaskBudget;
 use super::{Plan, Relay, StagedPlan};
 
+const ALL_BUCKETS: Range<usize> = 0..usize::MAX;
+
 /// Replaces marks by the inputs of one task, and keeps account of what those cover.
 pub(super) struct Binder<'a> {
     plan: &'a StagedPlan,
@@ -37,6 +42,10 @@ pub(super) struct Binder<'a> {
     bucket: &'a Bucket,
     taken_over: Coverage,
     pub scans: OwnScans<'a>,
+    /// Those whose parcels are wanted just now. With none, all are.
+    tiles: Vec<(Share, Stretches)>,
+    /// The rows that are read twice and worked out here, by their number.
+    held: BTreeMap<usize, Plan>,
     /// The operators that have boundaries, by the number of their set. A window is there once for each tile.
     pub forks: BTreeMap<usize, Vec<Fork>>,
 }
@@ -53,6 +62,8 @@ impl<'a> Binder<'a> {
             bucket,
             taken_over: Coverage::default(),
             scans: OwnScans::whole(plan),
+            tiles: Vec::new(),
+            held: BTreeMap::new(),
             forks: BTreeMap::new(),
         }
     }
@@ -65,17 +76,15 @@ impl<'a> Binder<'a> {
         share: Checksum,
     ) -> Result<Plan> {
         let Some((mark, input)) = Mark::of(operator) else {
-            let inputs =
-                operator.children().into_iter().map(|it| self.bind(it, task_budget, share));
-            return with_children(Arc::clone(operator), inputs.collect::<Result<_>>()?);
+            return self.bind_inputs(operator, task_budget, share);
         };
         let partitions = operator.output_partitioning().partition_count();
         match mark {
             // These rows are read again for each part and each group of tiles, and count once.
-            Mark::Everywhere if !self.scans.is_first() => {
+            Mark::Everywhere | Mark::Parcels { .. } if !self.scans.is_first() => {
                 self.bind(input, TaskBudget::ONLY, Wrapping(0))
             }
-            Mark::Everywhere => {
+            Mark::Everywhere | Mark::Parcels { .. } => {
                 let own = proof::share(task_budget.index..task_budget.index + 1, task_budget.of);
                 self.bind(input, TaskBudget::ONLY, share * own)
             }
@@ -94,10 +103,23 @@ impl<'a> Binder<'a> {
                 let sharing = if task_budget == TaskBudget::ONLY { Sharing::None } else { sharing };
                 self.scans.part((number, scan), sharing, task_budget, share)
             }
-            Mark::AllButBoundaries { .. } | Mark::AllButMargins { .. } | Mark::InTurn
+            Mark::AllButBoundaries { .. } | Mark::AllButMargins { .. } | Mark::InTurn { .. }
                 if task_budget == TaskBudget::ONLY =>
             {
                 self.bind(input, task_budget, share)
+            }
+            Mark::Held { .. } if stage_inputs(input).iter().all(|it| self.inputs.contains_key(it)) => {
+                self.bind(input, task_budget, share)
+            }
+            // The node that answers has taken the stage over, and must run it only once.
+            Mark::Held { number } => {
+                if !self.held.contains_key(&number) {
+                    let rows = self.bind(input, task_budget, share)?;
+                    self.held.insert(number, MaterializeExec::named("stage", rows, 1));
+                }
+                let held = Arc::clone(&self.held[&number]);
+                let dealt = Partitioning::RoundRobinBatch(partitions);
+                Ok(Arc::new(RepartitionExec::try_new(held, dealt)?))
             }
             Mark::Islands => self.bind(input, task_budget, share),
             Mark::AllButMargins { time } => {
@@ -109,8 +131,9 @@ impl<'a> Binder<'a> {
                 let own = |(times, rows)| by_time::only_at(widened(&times, passed), time, rows);
                 Ok(in_turn(groups.map(own).collect::<Result<_>>()?))
             }
-            Mark::InTurn => {
-                let most_rows = by_time::rows_in_turn(input, &self.plan.sizes);
+            Mark::InTurn { most_rows } => {
+                // Each part of a tile would be given the halo of its own.
+                let most_rows = if self.scans.tile.is_some() { u64::MAX } else { most_rows };
                 let groups = self.bind_by_groups(input, most_rows, task_budget, share)?;
                 Ok(in_turn(groups.into_iter().map(|(_, rows)| rows).collect()))
             }
@@ -148,7 +171,7 @@ impl<'a> Binder<'a> {
                     .ok_or_else(|| internal_datafusion_err!("stage {stage} has not run"))?;
                 let reader = Reader::new(self.bucket, operator.schema(), &self.plan.sizes)?;
                 let rows = rows_of(outputs, Kind::Boundaries(set));
-                let reader = reader.of_buckets(rows, self.buckets_of(task_budget), partitions);
+                let reader = reader.of_buckets(rows, &[self.buckets_of(task_budget)], partitions);
                 let execute = move |partition, context: &_| reader.execute(partition, context);
                 Ok(InputExec::like(operator, partitions, execute))
             }
@@ -157,23 +180,49 @@ impl<'a> Binder<'a> {
                     return self.bind(input, task_budget, share);
                 };
                 let sizes = &self.plan.sizes;
-                let buckets = match route {
-                    Route::Shuffle => self.buckets_of(task_budget),
-                    Route::Gather | Route::Runs => 0..sizes.buckets,
+                let (buckets, share) = match route {
+                    Route::Shuffle => {
+                        let own = self.buckets_of(task_budget);
+                        (vec![own.clone()], share * proof::share(own, sizes.shuffle_buckets()))
+                    }
+                    // Leaving out rows that nothing can match is the join's own decision.
+                    Route::Parcels(parcels) if !self.tiles.is_empty() => {
+                        (parcels.for_tiles(self.tiles.iter()), share)
+                    }
+                    _ => (Vec::from([ALL_BUCKETS]), share),
                 };
-                let share = share * proof::share(buckets.clone(), sizes.buckets);
                 outputs.iter().for_each(|it| self.taken_over.add_share(&it.coverage, share));
                 let reader = Reader::new(self.bucket, operator.schema(), sizes)?;
                 let rows = rows_of(outputs, Kind::Main);
                 let reader = match route {
                     Route::Runs => reader.of_runs(rows),
-                    Route::Shuffle | Route::Gather => reader.of_buckets(rows, buckets, partitions),
+                    _ => reader.of_buckets(rows, &buckets, partitions),
                 };
                 let partitions = reader.partitions();
                 let execute = move |partition, context: &_| reader.execute(partition, context);
                 Ok(InputExec::like(operator, partitions, execute))
             }
         }
+    }
+
+    /// `operator` over its inputs. The small side of a join comes last if it is sent in parcels, when it is known which
+    /// tiles the large side has.
+    fn bind_inputs(&mut self, operator: &Plan, task_budget: TaskBudget, share: Checksum) -> Result<Plan> {
+        let (mut inputs, before) = (Vec::from_iter(operator.children().into_iter().cloned()), self.scans.read.len());
+        let mut parcels = None;
+        for input in &mut inputs {
+            match Mark::of(input) {
+                Some((Mark::Parcels { scan, .. }, _)) => parcels = Some((input, scan)),
+                _ => *input = self.bind(input, task_budget, share)?,
+            }
+        }
+        if let Some((input, scan)) = parcels {
+            let tiles = self.scans.read[before..].iter().filter(|(number, _)| *number == scan);
+            self.tiles = tiles.map(|(_, tile)| tile.clone()).collect();
+            *input = self.bind(input, task_budget, share)?;
+            self.tiles.clear();
+        }
+        with_children(Arc::clone(operator), inputs)
     }
 
     /// `operator` for each group of this task's tiles, with the times of that group. They are in the order in which
@@ -202,7 +251,7 @@ impl<'a> Binder<'a> {
     /// The buckets of `task_budget`, the same for all of its shuffles. Dealing them by size keeps a busy
     /// key from sharing its task with many others.
     fn buckets_of(&self, task_budget: TaskBudget) -> Range<usize> {
-        let mut weights = vec![0; self.plan.sizes.buckets];
+        let mut weights = vec![0; self.plan.sizes.shuffle_buckets()];
         let rows = self.inputs.values().flat_map(|it| &it.0).flat_map(|output| &output.rows);
         for object in rows.filter(|it| it.is_shuffled()).flat_map(|rows| &rows.objects) {
             weights.iter_mut().zip(&object.bucket_bytes).for_each(|(sum, bytes)| *sum += bytes);

@@ -51,6 +51,9 @@ use super::need::{Need, allowed_below, need};
 use super::sizes::Sizes;
 use super::tiles;
 
+/// What the totals of a group take in a shuffle.
+const GROUP_BYTES: f64 = 8.0;
+
 /// Columns of an operator's output. Rows that agree on both are yielded by one task.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) struct Keys {
@@ -64,7 +67,7 @@ impl Keys {
     /// How a scan with these keys is shared.
     pub(super) fn sharing(self) -> Sharing {
         match self.time {
-            Some(_) => Sharing::ByTime { column: self.series, reach: self.reach },
+            Some(_) => Sharing::ByTime { by_series: self.series.is_some(), reach: self.reach },
             None => Sharing::BySeries { column: self.series },
         }
     }
@@ -80,6 +83,8 @@ pub(super) enum Slicing {
     ByKeys(Keys),
     /// Those of one tile, for a window above. The shuffle that it would need has an input with these keys.
     ByTiles(Keys),
+    /// Any, but a join above would rather have whole tiles, in stretches that suit this reach.
+    ForParcels(Reach),
 }
 
 impl Slicing {
@@ -95,13 +100,14 @@ impl Slicing {
             _ if let Some(sorted) = operator.downcast_ref() => {
                 all(on_tiles(sorted, above, sizes).map_or(Slicing::ByBuckets, Slicing::ByTiles))
             }
-            (Slicing::Any, Need::Shuffle | Need::SameKeys)
+            (Slicing::Any | Slicing::ForParcels(_), Need::Shuffle | Need::SameKeys)
                 if let Some(inputs) = without_shuffle(operator, sizes) =>
             {
                 inputs
             }
             (_, Need::SameKeys) => all(Slicing::ByBuckets),
             (_, Need::Shuffle | Need::Merge(_) | Need::OneTask) => all(Slicing::Any),
+            (Slicing::ForParcels(_), Need::Branches) => all(Slicing::Any),
             (_, Need::AnySlice | Need::AllOfLeft | Need::Branches) => all(self),
         }
     }
@@ -116,13 +122,18 @@ pub(super) struct Key {
 }
 
 /// The narrowest width that holds whole buckets of both. It divides a day, as they do.
-fn common_width(a: Option<i64>, b: Option<i64>) -> Option<i64> {
+pub(super) fn common_width(a: Option<i64>, b: Option<i64>) -> Option<i64> {
     let (Some(a), Some(b)) = (a, b) else { return a.or(b) };
     let (mut divisor, mut rest) = (a, b);
     while rest > 0 {
         (divisor, rest) = (rest, divisor % rest);
     }
     Some(a / divisor * b)
+}
+
+/// How to slice the inputs by `key` alone, whatever their times.
+pub(super) fn by_series(key: &Key) -> Vec<Slicing> {
+    by_keys(Some(key), None, Reach::INSTANT)
 }
 
 fn by_keys(series: Option<&Key>, time: Option<&Key>, reach: Reach) -> Vec<Slicing> {
@@ -193,7 +204,7 @@ fn without_shuffle(operator: &Plan, sizes: &Sizes) -> Option<Vec<Slicing>> {
     let stored = keys.iter().find(|key| key.is_series(|it| it.is_stored_by_series()));
     keys.iter().find_map(|key| key.by_time(stored, Reach::INSTANT, sizes)).or_else(|| {
         let series = keys.iter().find(|key| key.is_series(|it| it.is_best_shared_by_series()))?;
-        Some(by_keys(Some(&series.key), None, Reach::INSTANT))
+        Some(by_series(&series.key))
     })
 }
 
@@ -288,7 +299,9 @@ impl Origin<'_> {
         let series = tiles::stored_column(self.scan).filter(|_| by_series);
         let series = series.and_then(|column| self.scan.values_of(column, None)).unwrap_or(1);
         let buckets = self.scan.values_of(self.column, Some(micros as u64));
-        buckets.is_none_or(|it| it.saturating_mul(series) <= sizes.few_groups)
+        let up_bytes = sizes.speeds.up_bytes * sizes.sites().max(1) as f64;
+        let seconds = |buckets| buckets as f64 * series as f64 * GROUP_BYTES / up_bytes;
+        buckets.is_none_or(|it| !sizes.speeds.is_noticed(seconds(it)))
     }
 
     /// A task that has whole series must download them, since cards hold stretches of time. Downloading a

@@ -15,6 +15,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use apiary_dialect::limits::GuardExec;
 use apiary_dialect::subqueries::MaterializeExec;
 use apiary_dialect::workarounds::ForgetExec;
 use apiary_exec::scan::{ScanExec, ScanFile, effort_rows};
@@ -37,20 +38,23 @@ use datafusion::physical_plan::projection::ProjectionExec;
 use datafusion::physical_plan::recursive_query::RecursiveQueryExec;
 use datafusion::physical_plan::repartition::RepartitionExec;
 use datafusion::physical_plan::scalar_subquery::ScalarSubqueryExec;
+use datafusion::physical_plan::sorts::sort::SortExec;
 use datafusion::physical_plan::union::UnionExec;
 use datafusion::physical_plan::{
     ExecutionPlanProperties, Partitioning, replace_children_if_necessary as with_children,
 };
 
 use super::colocation::Slicing;
+use super::counts::Counter;
 use super::islands::{self, Islands, OPEN_GROUPS};
 use super::mark::{Mark, Route, Sharing, stage_operators};
 use super::need::{Need, allowed_below, need};
+use super::parcels::Sides;
 use super::proof::{self, Coverage};
 use super::relay::{self, Relay};
 use super::shared_scans::SharedScans;
 use super::sizes::Sizes;
-use super::{Plan, Stage, by_time, halos, tiles};
+use super::{Plan, Stage, by_time, halos, held, tiles};
 
 /// A marked plan.
 struct Marked {
@@ -76,11 +80,13 @@ pub(super) struct Cutter<'a> {
     known: &'a [Stage],
     /// The stages of the scalar subqueries that the operators at hand can refer to.
     subqueries: Vec<usize>,
+    held: held::Results,
 }
 
 impl<'a> Cutter<'a> {
     pub(super) fn new(id: u64, sizes: &'a Sizes, known: &'a [Stage]) -> Self {
-        Self { id, sizes, tables: Vec::new(), stages: Vec::new(), known, subqueries: Vec::new() }
+        let (tables, stages, subqueries, held) = Default::default();
+        Self { id, sizes, tables, stages, known, subqueries, held }
     }
 
     /// `plan` with marks, such that one node can run what is above the topmost exchanges.
@@ -96,11 +102,16 @@ impl<'a> Cutter<'a> {
             let sharing = match slicing {
                 _ if !shared => Sharing::None,
                 Slicing::ByKeys(keys) => keys.sharing(),
+                Slicing::ForParcels(reach)
+                    if !scan.is_in_series_order() && tiles::suit(scan, reach, self.sizes) =>
+                {
+                    Sharing::ByTime { by_series: scan.shared_by().is_some(), reach }
+                }
                 _ if !scan.is_in_series_order() => Sharing::ByFiles,
                 _ if let Above::Stretches(reach) = above
                     && tiles::are_enough(scan, reach, self.sizes) =>
                 {
-                    Sharing::ByTime { column: tiles::stored_column(scan), reach }
+                    Sharing::ByTime { by_series: tiles::stored_column(scan).is_some(), reach }
                 }
                 _ => Sharing::BySeries { column: tiles::stored_column(scan) },
             };
@@ -113,21 +124,36 @@ impl<'a> Cutter<'a> {
                 self.mark(islands.input(), islands.need(above, self.sizes), Slicing::Any)?;
             return Ok(Marked { plan: islands.over(input.plan)?, sliced: input.sliced });
         }
-        if operator.is::<MaterializeExec>() {
-            return not_impl_err!("other nodes cannot share the rows that a query reads twice");
+        if let Some(result) = operator.downcast_ref::<MaterializeExec>() {
+            return self.mark_held(operator, result.result_name());
         }
         if operator.is::<ScalarSubqueryExec>() {
             return self.mark_subqueries(operator, above, slicing);
         }
         if let Some(recursion) = operator.downcast_ref::<RecursiveQueryExec>() {
             // The recursive term runs again and again on rows that only this task has.
+            if recursion.recursive_term().exists(|it| Ok(it.is::<MaterializeExec>()))? {
+                return not_impl_err!("other nodes cannot share rows with the rounds of a recursion");
+            }
             let start = self.mark(recursion.static_term(), Above::Anything, Slicing::Any)?;
             let terms = vec![self.gather(start)?, Arc::clone(recursion.recursive_term())];
             return Ok(whole(with_children(Arc::clone(operator), terms)?));
         }
         let need = need(operator);
         let above = allowed_below(operator, above);
-        let slicings = slicing.of_inputs(operator, above, self.sizes);
+        let is_free = matches!(slicing, Slicing::Any | Slicing::ForParcels(_));
+        let of_held = (is_free && matches!(need, Need::Shuffle | Need::SameKeys))
+            .then(|| self.held.without_shuffle(operator, self.sizes));
+        let slicings =
+            of_held.flatten().unwrap_or_else(|| slicing.of_inputs(operator, above, self.sizes));
+        let sends_parcels = self.sizes.approach().sends_parcels && matches!(need, Need::AllOfLeft);
+        if let Some(sides) = Sides::of(operator).filter(|_| sends_parcels)
+            && let Some(addresses) = sides.addresses(sides.large_rows(), self.sizes)
+        {
+            let slicing = if is_free { Slicing::ForParcels(addresses.reach()) } else { slicings[1 - sides.small] };
+            let large = self.mark(sides.large_rows(), above, slicing)?;
+            return self.send_parcels((operator, sides), large, above);
+        }
         let holds_rows = match (&need, &slicings[..]) {
             (Need::SameKeys, [Slicing::ByKeys(_), ..]) => true,
             (_, [Slicing::ByTiles(_)]) => operator.is::<SortedBySeriesExec>(),
@@ -168,11 +194,64 @@ impl<'a> Cutter<'a> {
                 Some(Mark::AllButBoundaries { set: by_time::next_set(&plan), halo_micros })
             }
             Some(time) => Some(Mark::AllButMargins { time }),
-            None => (holds_rows && plan.output_ordering().is_none()).then_some(Mark::InTurn),
+            None => (holds_rows && plan.output_ordering().is_none())
+                .then(|| Mark::InTurn { most_rows: by_time::rows_in_turn(&plan, self.sizes) }),
         };
         Ok(match mark.filter(|_| by_time::is_shared_by_time(&plan)) {
             Some(mark) => Marked { plan: mark.on(plan), sliced },
             None => Marked { plan, sliced },
+        })
+    }
+
+    /// Rows that are read twice are a stage, which is made for the first of their readers.
+    fn mark_held(&mut self, result: &Plan, name: &str) -> Result<Marked> {
+        if !self.held.marked.contains_key(name) {
+            let rows = self.mark(result.children()[0], Above::Anything, Slicing::Any)?;
+            let (first, layout) = (self.stages.len(), self.held.layout(result, !rows.sliced, self.sizes));
+            let stored = match layout.keys(result) {
+                None => self.exchange(rows, Route::Gather)?,
+                Some(keys) => {
+                    let dealt = Partitioning::Hash(keys, self.sizes.partitions);
+                    let like = RepartitionExec::try_new(Arc::clone(&rows.plan), dealt)?;
+                    self.shuffle(rows, &(Arc::new(like) as Plan))?
+                }
+            };
+            // The node that answers would run it for whichever reader came first, which may not wait for those.
+            let needs_tasks = !self.subqueries.is_empty();
+            self.stages[first..].iter_mut().for_each(|it| it.needs_tasks = needs_tasks);
+            stage_inputs(&stored).into_iter().for_each(|it| self.stages[it].is_held = true);
+            let number = self.held.marked.len();
+            self.held.marked.insert(name.to_owned(), Mark::Held { number }.on(stored));
+        }
+        let plan = Arc::clone(&self.held.marked[name]);
+        let sliced = plan.children()[0].is::<RepartitionExec>();
+        Ok(Marked { plan, sliced })
+    }
+
+    /// The `join` with this `large` side, which is sent the small one in parcels if it is shared by tiles.
+    fn send_parcels(&mut self, (join, sides): (&Plan, Sides), large: Marked, above: Above) -> Result<Marked> {
+        let (small, sizes) = (sides.small_rows(), self.sizes);
+        let rows = Counter::new(sizes).rows(small);
+        let parcels = sides.addresses(&large.plan, sizes).and_then(|it| it.mark(rows, sizes));
+        let sent = match parcels {
+            Some((mark, parcels, _)) => {
+                let rows = self.mark(before_merging(small), Above::Anything, Slicing::Any)?;
+                let rows = self.exchange(rows, Route::Parcels(parcels))?;
+                mark.on(sort_like(Arc::new(CoalescePartitionsExec::new(rows)), small))
+            }
+            None => {
+                let rows = self.mark(small, above, Slicing::Any)?;
+                let rows = self.gather(rows)?;
+                if large.sliced { self.everywhere(rows)? } else { rows }
+            }
+        };
+        let has_boundaries = by_time::marked_windows(&large.plan).next().is_some();
+        let mut inputs = vec![large.plan];
+        inputs.insert(sides.small, sent);
+        let plan = with_children(Arc::clone(join), inputs)?;
+        Ok(match parcels.filter(|_| !has_boundaries && plan.output_ordering().is_none()) {
+            Some((.., most_rows)) => sliced(Mark::InTurn { most_rows }.on(plan)),
+            None => Marked { plan, sliced: large.sliced },
         })
     }
 
@@ -185,7 +264,7 @@ impl<'a> Cutter<'a> {
         slicing: Slicing,
     ) -> Result<Marked> {
         let children = operator.children();
-        let has_stages = children[0].exists(|it| Ok(is_shared(it, self.sizes)))?;
+        let has_stages = children[0].exists(|it| Ok(is_shared(it, self.sizes) || it.is::<MaterializeExec>()))?;
         let mut subqueries = Vec::new();
         for subquery in &children[1..] {
             let subquery = self.mark(subquery, Above::Anything, Slicing::Any)?;
@@ -310,6 +389,9 @@ impl<'a> Cutter<'a> {
         let scan_tasks = homes.len();
         // At worst every row below is shuffled. `tasks_needed` goes by what really is.
         let shuffle_tasks = match shuffled {
+            true if scan_tasks == 0 && is_large_shuffle(&top.plan, self.sizes) => {
+                self.sizes.shuffle_buckets().min(self.sizes.slots)
+            }
             true => self.sizes.tasks_for_bytes(rows_below.saturating_mul(32)),
             false => 1,
         };
@@ -318,6 +400,8 @@ impl<'a> Cutter<'a> {
             inputs: [stage_inputs(&top.plan), self.subqueries.clone()].concat(),
             relay: None,
             boundary_input: None,
+            is_held: false,
+            needs_tasks: false,
             has_parts: !shuffled && scan_tasks > 1 && scans.are_on_cards(),
             has_joins: stage_operators(&top.plan)
                 .into_iter()
@@ -330,6 +414,27 @@ impl<'a> Cutter<'a> {
             covers,
         })
     }
+}
+
+/// Whether the stage that ends at `top` has a shuffle that is to be [wide](super::choice::Approach::shuffles_widely).
+pub(super) fn is_large_shuffle(top: &Plan, sizes: &Sizes) -> bool {
+    let counter = Counter::new(sizes);
+    let bytes = stage_operators(top).into_iter().filter_map(|it| match Mark::of(it)? {
+        (Mark::Exchange { route: Route::Shuffle, .. }, rows) => Some(counter.raw_bytes(rows)),
+        _ => None,
+    });
+    let most_bytes = sizes.task_bytes.end as f64 * sizes.direct_tasks as f64;
+    sizes.approach().shuffles_widely && bytes.sum::<f64>() > most_bytes
+}
+
+/// `rows` below the operators at its top that only bring them together, or put them in order.
+fn before_merging(rows: &Plan) -> &Plan {
+    let only_merges = matches!(need(rows), Need::Merge(_))
+        || rows.is::<SortExec>()
+        || rows.is::<ForgetExec>()
+        || rows.is::<GuardExec>()
+        || rows.is::<CooperativeExec>();
+    if only_merges && rows.fetch().is_none() { before_merging(rows.children()[0]) } else { rows }
 }
 
 /// Gives the rows of an exchange back the partitioning and the order that `like` promises.

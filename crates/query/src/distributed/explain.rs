@@ -6,12 +6,13 @@ use datafusion::common::Result;
 use datafusion::execution::TaskContext;
 use datafusion::physical_plan::displayable;
 
+use super::estimate::Estimate;
 use super::mark::Mark;
 use super::{Plan, StagedPlan};
 
 impl StagedPlan {
-    /// The stages in order, each with its tasks and operators, and last what the answering node
-    /// does itself.
+    /// The stages in order, each with its tasks and operators, then what the answering node
+    /// does itself, and last the estimate.
     pub async fn explain(&self, context: &TaskContext) -> Result<String> {
         let (marked, _) = self.marked(context).await?;
         let mut operators = BTreeMap::new();
@@ -27,13 +28,14 @@ impl StagedPlan {
                 Some(relay) => format!("{} relays, each of {} tasks", stage.tasks, relay.fan_in),
                 None => tasks,
             };
-            let optional = match stage.is_optional() && self.sizes.finish_bytes > 0 {
+            let optional = match stage.is_optional() && self.sizes.speeds.is_for_one_node(0.0) {
                 true => ", or on the answering node if its input is small",
                 false => "",
             };
             text += &format!("Stage {number}: {tasks}{optional}\n{}", operators[&number]);
         }
-        Ok(text + "On the answering node\n" + &answer)
+        let estimate = Estimate::of(&marked, &self.stages, &self.sizes);
+        Ok(format!("{text}On the answering node\n{answer}{estimate}"))
     }
 }
 

@@ -14,6 +14,7 @@ use datafusion::physical_plan::{
 
 use super::Plan;
 use super::islands::OPEN_GROUPS;
+use super::parcels::Parcels;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Mark {
@@ -28,13 +29,19 @@ pub(super) enum Mark {
     /// Above an aggregate that finds [islands](super::islands), until the plan is cut.
     Islands,
     /// Above a join, an aggregate or a sort that is run on a few tiles at a time, so that it has few rows to hold.
-    InTurn,
+    /// It is given about so many rows to scan each time.
+    InTurn { most_rows: u64 },
     /// Stands for one `set` of the rows that the tasks of `stage` put aside, or relay. They arrive as by a shuffle.
     Boundaries { stage: usize, set: usize },
     /// What lies below is the stage `stage`, and arrives through the bucket.
     Exchange { stage: usize, route: Route },
     /// Every task needs all of these rows: the small side of a join, or a scalar subquery.
     Everywhere,
+    /// The same for the small side of a join, of which a task needs only the [parcels](super::parcels) for the tiles
+    /// that it reads of this `scan`. About so many tiles need each row.
+    Parcels { scan: usize, copies: u32 },
+    /// Above each reader of rows that are [read twice](super::held), of which this is the `number`.
+    Held { number: usize },
     /// These rows cannot be sliced, so the first task yields them all: a branch of a union.
     Once,
 }
@@ -48,9 +55,9 @@ pub(super) enum Sharing {
     BySeries {
         column: Option<usize>,
     },
-    /// Each has some [tiles](super::tiles). If there is a column, they may be cut by its hash too.
+    /// Each has some [tiles](super::tiles). They may be cut `by_series` too, as the copies are.
     ByTime {
-        column: Option<usize>,
+        by_series: bool,
         reach: Reach,
     },
 }
@@ -61,8 +68,8 @@ impl fmt::Display for Sharing {
             Sharing::None => "All files",
             Sharing::ByFiles => "Some files to each task",
             Sharing::BySeries { .. } => "Some series to each task",
-            Sharing::ByTime { column: None, .. } => "Some stretches of time to each task",
-            Sharing::ByTime { column: Some(_), .. } => "Some days of some series to each task",
+            Sharing::ByTime { by_series: false, .. } => "Some stretches of time to each task",
+            Sharing::ByTime { by_series: true, .. } => "Some days of some series to each task",
         })
     }
 }
@@ -77,6 +84,8 @@ pub(super) enum Route {
     Gather,
     /// Each producer has one partition, and a reader gets each as a partition, in its order.
     Runs,
+    /// A reader gets the rows that some tiles can match, or else all, in no order.
+    Parcels(Parcels),
 }
 
 #[derive(Debug)]
@@ -91,7 +100,7 @@ impl Mark {
     pub(super) fn on(self, input: Plan) -> Plan {
         let mut properties = Arc::clone(input.properties());
         // Owning up to what the route loses lets DataFusion check that nothing above relies on it.
-        if let Mark::Exchange { route: Route::Shuffle | Route::Gather, .. } = self {
+        if matches!(self, Mark::Exchange { route, .. } if route != Route::Runs) {
             let mut equivalences = properties.eq_properties.clone();
             equivalences.clear_orderings();
             let partitions = properties.partitioning.partition_count();
@@ -132,11 +141,16 @@ impl DisplayAs for MarkExec {
                 format!("All but the boundaries, with a halo of {} s", halo_micros / 1_000_000)
             }
             Mark::AllButMargins { .. } => "All but the margins".to_owned(),
-            Mark::InTurn => "A few stretches at a time".to_owned(),
+            Mark::InTurn { .. } => "A few stretches at a time".to_owned(),
             Mark::Boundaries { stage, .. } => format!("Boundaries of stage {stage}"),
             Mark::Exchange { stage, route: Route::Shuffle } => format!("Shuffle of stage {stage}"),
             Mark::Exchange { stage, route: Route::Gather } => format!("All of stage {stage}"),
             Mark::Exchange { stage, route: Route::Runs } => format!("Runs of stage {stage}"),
+            Mark::Exchange { stage, route: Route::Parcels(parcels) } => {
+                format!("Parcels of stage {stage}, by {}", parcels.describe())
+            }
+            Mark::Parcels { .. } => "For each tile".to_owned(),
+            Mark::Held { .. } => "Read twice".to_owned(),
             Mark::Everywhere => "In every task".to_owned(),
             Mark::Once => "In the first task only".to_owned(),
         })

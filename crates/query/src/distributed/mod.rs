@@ -20,7 +20,9 @@
 //! which the plan carries. Which node does run a task, and which attempt wins, is not decided here.
 //!
 //! An operator whose keys follow the tiles needs no shuffle ([`colocation`]). Windows by series are shared
-//! [`by_time`] where their frames allow it, and so are the running counts that find [`islands`].
+//! [`by_time`] where their frames allow it, and so are the running counts that find [`islands`]. The small side of
+//! a join can be sent to the tiles in [`parcels`], and rows that are read twice are [`held`] by a stage. Where there is a
+//! [`choice`] of plans, the [`estimate`] of their seconds settles it.
 //!
 //! Every consumer reads every producer, so a scan of very many tasks is read through [`relay`]s.
 //!
@@ -30,13 +32,17 @@ mod binder;
 mod busiest;
 pub(crate) mod by_shares;
 mod by_time;
+mod choice;
 mod colocation;
+mod counts;
 mod cut;
 mod deal;
+mod estimate;
 mod exchange;
 mod explain;
 mod fork;
 mod halos;
+mod held;
 mod homes;
 mod input;
 mod islands;
@@ -45,6 +51,7 @@ mod mark;
 mod need;
 mod output;
 mod own_scans;
+mod parcels;
 mod placement;
 mod planner;
 mod proof;
@@ -55,6 +62,7 @@ mod shared_scans;
 mod sizes;
 mod sorted_tiles;
 mod spares;
+mod speeds;
 pub(crate) mod swarm;
 mod task;
 mod tiles;
@@ -126,6 +134,10 @@ pub struct Stage {
     boundary_input: Option<usize>,
     /// Whether its tasks can be cut into parts, for the other holders of their tiles.
     has_parts: bool,
+    /// Whether several others may read it, which must all see the same rows.
+    is_held: bool,
+    /// Whether it must run as tasks, however little it has to do.
+    needs_tasks: bool,
     /// The tasks that its own scans call for; none unless it has a scan to share out.
     scan_tasks: usize,
     /// Where each of those tasks is best run.
@@ -144,7 +156,15 @@ impl Stage {
     /// Whether the stage only reads other stages' outputs. Their size then gives its cost, so if
     /// they are small the node that answers can run it, without tasks.
     fn is_optional(&self) -> bool {
-        self.scan_tasks == 0 && !self.inputs.is_empty()
+        self.scan_tasks == 0 && !self.inputs.is_empty() && !self.needs_tasks
+    }
+
+    /// How many of its tasks have work to do, if so many bytes are shuffled to them. Relays count on all.
+    fn tasks_for(&self, shuffled_bytes: u64, sizes: &Sizes) -> usize {
+        match self.relay.is_some() || self.tasks > sizes.direct_tasks {
+            true => self.tasks,
+            false => sizes.tasks_for_bytes(shuffled_bytes).max(self.scan_tasks).min(self.tasks),
+        }
     }
 
     /// Whether it reads these `rows` of its input `stage`.
@@ -202,13 +222,10 @@ impl StagedPlan {
     /// depends on those inputs alone, so all nodes agree. The others need not run.
     pub fn tasks_needed(&self, stage: usize, outputs: &Outputs) -> usize {
         let stage = &self.stages[stage];
-        if stage.relay.is_some() {
-            return stage.tasks;
-        }
         let shuffled_bytes = stage.inputs.iter().filter_map(|&input| {
             raw_bytes(outputs.get(&input)?, |rows| rows.is_shuffled() && stage.reads(input, rows))
         });
-        self.sizes.tasks_for_bytes(shuffled_bytes.sum()).max(stage.scan_tasks).min(stage.tasks)
+        stage.tasks_for(shuffled_bytes.sum(), &self.sizes)
     }
 
     /// Whether `stage` looks too large for the node that answers, if all the outputs of its inputs
@@ -222,7 +239,7 @@ impl StagedPlan {
         let reads_it = |later: &Stage| !later.is_optional() && later.inputs.contains(&stage);
         !self.stages[stage].is_optional()
             || self.stages.iter().any(reads_it)
-            || bytes >= self.sizes.finish_bytes / 4
+            || !self.sizes.speeds.is_for_one_node(4.0 * bytes as f64)
     }
 
     /// Whether [`Self::can_answer`] will hold once `stage` is complete, if its rows are few. A window's
@@ -238,10 +255,25 @@ impl StagedPlan {
         })
     }
 
+    /// `outputs` without those that were made from [held] rows which are not among them, unless nothing is left to run.
+    /// The node that answers may hear of a stage before it hears of its inputs, and would work those rows out anew.
+    fn in_step(&self, outputs: &Outputs) -> Outputs {
+        let (mut outputs, mut lacking) = (outputs.clone(), Vec::new());
+        if self.answer_inputs.iter().any(|stage| !outputs.contains_key(stage)) {
+            for stage in &self.stages {
+                let lacks = |&it: &usize| lacking[it] || self.stages[it].is_held && !outputs.contains_key(&it);
+                lacking.push(stage.inputs.iter().any(lacks));
+            }
+            outputs.retain(|&stage, _| lacking.get(stage) != Some(&true));
+        }
+        outputs
+    }
+
     /// Whether no more tasks need run: every stage is complete, or so little is left that
     /// [`Self::answer`] does it sooner than another trip through the bucket would. Once true it
     /// stays true, whichever stages complete later.
     pub fn can_answer(&self, outputs: &Outputs) -> bool {
+        let outputs = &self.in_step(outputs);
         // For each stage, the fewest bytes from which one node could produce its rows, and its boundaries.
         let mut bytes_needed: Vec<[u64; 2]> = Vec::new();
         let total = |bytes: &mut dyn Iterator<Item = u64>| bytes.fold(0, u64::saturating_add);
@@ -262,7 +294,8 @@ impl StagedPlan {
         let mut unfinished =
             self.answer_inputs.iter().filter(|stage| !outputs.contains_key(stage)).peekable();
         unfinished.peek().is_none()
-            || total(&mut unfinished.map(|&stage| bytes_needed[stage][0])) < self.sizes.finish_bytes
+            || (self.sizes.speeds)
+                .is_for_one_node(total(&mut unfinished.map(|&it| bytes_needed[it][0])) as f64)
     }
 }
 

@@ -34,6 +34,8 @@ pub(super) struct OwnScans<'a> {
     pub margins: [i64; 2],
     /// If they are to be kept to one group of tiles just now.
     pub group: Option<Group>,
+    /// The series and the times that each of those scans has been given, by its number and in order.
+    pub read: Vec<(usize, (Share, Stretches))>,
     /// Each of those scans with only the files that this task may need, and the checksum of all its files.
     narrowed: BTreeMap<usize, (ScanExec, Checksum)>,
     witnesses: Vec<(usize, Arc<ScanAuditor>, Checksum)>,
@@ -43,9 +45,9 @@ pub(super) struct OwnScans<'a> {
 impl<'a> OwnScans<'a> {
     /// For whoever reads all of every scan.
     pub(super) fn whole(plan: &'a StagedPlan) -> Self {
-        let (place, part, tiling, tile, margins, group, narrowed, witnesses, ruled_out) =
+        let (place, part, tiling, tile, margins, group, read, narrowed, witnesses, ruled_out) =
             Default::default();
-        OwnScans { plan, place, part, tiling, tile, margins, group, narrowed, witnesses, ruled_out }
+        OwnScans { plan, place, part, tiling, tile, margins, group, read, narrowed, witnesses, ruled_out }
     }
 
     pub(super) fn new(
@@ -117,15 +119,17 @@ impl<'a> OwnScans<'a> {
                 };
                 self.audited((number, &own), None, share * proof::share(index..index + 1, of))
             }
-            Sharing::ByTime { column, reach } => {
+            Sharing::ByTime { by_series, reach } => {
                 let (mut scans, margins) = (Vec::new(), at_least(reach, self.margins));
                 for group in self.groups(u64::MAX)? {
                     let (narrowed, all_files) = self.narrowed((number, scan), reach)?;
-                    let mut own = narrowed.within(&widened(&group.times, margins));
-                    if let Some(column) = column.filter(|_| group.series != Share::ALL) {
-                        own = own.for_share(name(column), group.series);
+                    let (times, mut series) = (widened(&group.times, margins), Share::ALL);
+                    let mut own = narrowed.within(&times);
+                    if let Some(column) = scan.shared_by().filter(|_| by_series && group.series != series) {
+                        (own, series) = (own.for_share(column, group.series), group.series);
                     }
                     let ruled_out = all_files - proof::of_files(id, own.files());
+                    self.read.push((number, (series, times)));
                     self.ruled_out.add(number, ruled_out * share * group.part);
                     scans.push(self.audited((number, &own), None, share * group.part));
                 }

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use apiary_dialect::limits::GuardExec;
 use apiary_dialect::passes;
+use apiary_dialect::subqueries::MaterializeExec;
 use apiary_dialect::workarounds::ForgetExec;
 use apiary_exec::scan::{Forecast, ScanExec, expected_rows};
 use apiary_exec::tree::{PlanWalk, Walk};
@@ -16,7 +17,7 @@ use datafusion::DATAFUSION_VERSION;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNodeRecursion};
 use datafusion::common::{DataFusionError, Result, not_impl_err};
 use datafusion::config::ConfigOptions;
-use datafusion::execution::{SessionStateBuilder, TaskContext};
+use datafusion::execution::{SessionState, SessionStateBuilder, TaskContext};
 use datafusion::functions::expr_fn::random;
 use datafusion::logical_expr::{Expr, Filter, LogicalPlan, lit};
 use datafusion::physical_optimizer::PhysicalOptimizerRule;
@@ -32,10 +33,11 @@ use datafusion::physical_plan::union::UnionExec;
 use datafusion::sql::parser::Statement;
 use futures::future::try_join_all;
 
+use super::choice::{self, Cut};
 use super::cut::{Cutter, files_of, stage_inputs};
 use super::exchange::hash_keys;
 use super::islands::OrderIslands;
-use super::joins::{BROADCAST_ROW_BYTES, ChooseBroadcasts};
+use super::joins::ChooseBroadcasts;
 use super::mark::Mark;
 use super::proof::hash;
 use super::query_spec::QuerySpec;
@@ -189,16 +191,16 @@ impl StagedPlan {
         id: u64,
     ) -> Result<Self> {
         let (query_spec, state) = (QuerySpec::record(planning, sql).await?, &planning.state);
-        let (plan, _) = query_spec.replay(&state.task_ctx(), &sizes).await?;
-        let mut cutter = Cutter::new(id, &sizes, &[]);
-        let marked = SanityCheckPlan::new().optimize(cutter.cut(&plan)?, state.config_options())?;
+        let (draft, _) = query_spec.draft(&state.task_ctx(), &sizes).await?;
+        let Cut { marked, tables, stages, sizes } = choice::quickest(&draft, sizes, id).await?;
+        let marked = SanityCheckPlan::new().optimize(marked, state.config_options())?;
         Ok(Self {
             id,
             query_spec,
             fingerprint: fingerprint(&marked)?,
-            answer_reads_tables: reads_tables(&marked, &cutter.stages),
-            tables: cutter.tables,
-            stages: cutter.stages,
+            answer_reads_tables: reads_tables(&marked, &stages),
+            tables,
+            stages,
             answer_inputs: stage_inputs(&marked),
             sizes,
             spares: Default::default(),
@@ -215,7 +217,8 @@ impl StagedPlan {
         while misses.len() < PLANNINGS_IF_STEADY
             || misses.len() < MOST_PLANNINGS && misses.iter().any(|miss| *miss != misses[0])
         {
-            let (plan, context) = self.query_spec.replay(node, &self.sizes).await?;
+            let (draft, context) = self.query_spec.draft(node, &self.sizes).await?;
+            let plan = draft.plan(&self.sizes).await?;
             let marked = Cutter::new(self.id, &self.sizes, &self.stages).cut(&plan)?;
             match fingerprint(&marked)? {
                 ours if ours == self.fingerprint => return Ok((marked, context)),
@@ -269,30 +272,61 @@ pub(super) fn parse(sql: &str, views: &sql::Views) -> Result<Statement> {
     }
 }
 
-/// DataFusion's plan of `statement` for the threads of one task.
-pub(super) async fn plan_for_tasks(
+/// A query for tasks, as far as it is the same whichever [approach](choice::Approach) they take.
+pub(super) struct Draft {
     planning: Planning,
-    statement: Statement,
-    sizes: &Sizes,
-) -> Result<Plan> {
-    let state = planning.state;
-    let query = match passes::statement_to_plan(&state, statement).await? {
-        LogicalPlan::Dml(insert) => Arc::unwrap_or_clone(insert.input),
-        LogicalPlan::Explain(explain) => Arc::unwrap_or_clone(explain.plan),
-        query => query,
-    };
+    /// It is refined.
+    pub query: LogicalPlan,
+}
+
+impl Draft {
+    pub(super) async fn new(planning: Planning, statement: Statement, sizes: &Sizes) -> Result<Self> {
+        let query = match passes::statement_to_plan(&planning.state, statement).await? {
+            LogicalPlan::Dml(insert) => Arc::unwrap_or_clone(insert.input),
+            LogicalPlan::Explain(explain) => Arc::unwrap_or_clone(explain.plan),
+            query => query,
+        };
+        let unsettled = Sizes { approach: None, repeating: Default::default(), ..sizes.clone() };
+        let own = for_tasks(&planning, &unsettled);
+        let mut query = own.refine(own.state.optimize(&query)?).await?.plan;
+        if let Some(rows) = sizes.low_memory_group_rows {
+            let scanned = apiary_exec::scan::expected_rows(&own.physical(&query).await?);
+            query = low_memory::rewrite_for_tasks(&own.state, &query, rows, scanned)?.unwrap_or(query);
+        }
+        Ok(Draft { planning, query })
+    }
+
+    pub(super) fn state(&self) -> &SessionState {
+        &self.planning.state
+    }
+
+    /// DataFusion's plan for the threads of one task, by the approach that `sizes` have.
+    pub(super) async fn plan(&self, sizes: &Sizes) -> Result<Plan> {
+        let reads_twice = sizes.approach().reads_twice;
+        let query = reads_twice.then(|| two_passes::rewrite(self.state(), &self.query, sizes));
+        self.physical(query.transpose()?.flatten().as_ref().unwrap_or(&self.query), sizes).await
+    }
+
+    /// That of `query`, which is a form of its own.
+    pub(super) async fn physical(&self, query: &LogicalPlan, sizes: &Sizes) -> Result<Plan> {
+        for_tasks(&self.planning, sizes).physical(&mark_drawn_values(query.clone())?).await
+    }
+}
+
+/// `planning` with the settings and the physical rules of tasks.
+fn for_tasks(planning: &Planning, sizes: &Sizes) -> Planning {
+    let state = &planning.state;
     let mut config = state.config().clone().with_target_partitions(sizes.partitions);
     let optimizer = &mut config.options_mut().optimizer;
     optimizer.hash_join_single_partition_threshold = sizes.broadcast_bytes;
-    optimizer.hash_join_single_partition_threshold_rows =
-        sizes.broadcast_bytes / BROADCAST_ROW_BYTES;
+    optimizer.hash_join_single_partition_threshold_rows = sizes.broadcast_rows() as usize;
     // These are memory shared between operators, which a cut may put on different nodes.
     optimizer.enable_dynamic_filter_pushdown = false;
     optimizer.enable_join_dynamic_filter_pushdown = false;
     optimizer.enable_topk_dynamic_filter_pushdown = false;
     optimizer.enable_aggregate_dynamic_filter_pushdown = false;
 
-    let mut rules = vec![Arc::new(ReadFromCards { has_cards: sizes.has_cards() }) as _];
+    let mut rules = vec![Arc::new(TellSources { has_cards: sizes.has_cards() }) as _];
     for rule in state.physical_optimizers() {
         let for_tasks = Arc::new(UseSeriesOrder { is_for_tasks: true });
         if rule.name() == for_tasks.name() {
@@ -304,17 +338,9 @@ pub(super) async fn plan_for_tasks(
             rules.push(Arc::new(ChooseBroadcasts(sizes.clone())));
         }
     }
-    let builder = SessionStateBuilder::new_from_existing(state);
+    let builder = SessionStateBuilder::new_from_existing(state.clone());
     let state = builder.with_config(config).with_physical_optimizer_rules(rules).build();
-    let planning = Planning { state, ..planning };
-    let mut query = planning.refine(planning.state.optimize(&query)?).await?.plan;
-    if let Some(rows) = sizes.low_memory_group_rows {
-        let scanned = apiary_exec::scan::expected_rows(&planning.physical(&query).await?);
-        query =
-            low_memory::rewrite_for_tasks(&planning.state, &query, rows, scanned)?.unwrap_or(query);
-    }
-    let query = two_passes::where_they_pay(&planning, query, sizes).await?;
-    planning.physical(&mark_drawn_values(query)?).await
+    Planning { state, ..planning.clone() }
 }
 
 /// The rows of `VALUES (uuid())` are worked out while planning, so each task has its own, and nothing in the
@@ -330,23 +356,27 @@ fn mark_drawn_values(plan: LogicalPlan) -> Result<LogicalPlan> {
     marked.data()
 }
 
-/// Tells each scan that it is [for tasks](ScanExec::for_tasks).
+/// Tells each scan that it is [for tasks](ScanExec::for_tasks). Rows that are read twice are given several partitions,
+/// or DataFusion would take each to hold them all.
 #[derive(Debug)]
-struct ReadFromCards {
+struct TellSources {
     has_cards: bool,
 }
 
-impl PhysicalOptimizerRule for ReadFromCards {
-    fn optimize(&self, plan: Plan, _: &ConfigOptions) -> Result<Plan> {
-        let tell = |operator: Plan| match operator.downcast_ref::<ScanExec>() {
-            Some(scan) => Ok(Transformed::yes(Arc::new(scan.for_tasks(self.has_cards)) as Plan)),
-            None => Ok(Transformed::no(operator)),
+impl PhysicalOptimizerRule for TellSources {
+    fn optimize(&self, plan: Plan, options: &ConfigOptions) -> Result<Plan> {
+        let tell = |operator: Plan| {
+            let scan = operator.downcast_ref::<ScanExec>();
+            let scan = scan.map(|it| Arc::new(it.for_tasks(self.has_cards)) as Plan);
+            let held = operator.downcast_ref::<MaterializeExec>();
+            let held = held.map(|it| it.in_partitions(options.execution.target_partitions));
+            Ok(scan.or(held).map_or(Transformed::no(operator), Transformed::yes))
         };
         plan.transform_up(tell).data()
     }
 
     fn name(&self) -> &str {
-        "read_from_cards"
+        "tell_sources"
     }
 
     fn schema_check(&self) -> bool {

@@ -27,8 +27,7 @@ use datafusion::config::ConfigOptions;
 use datafusion::execution::{SessionState, TaskContext};
 use serde::{Deserialize, Serialize};
 
-use super::Plan;
-use super::planner::{parse, plan_for_tasks};
+use super::planner::{Draft, parse};
 use super::sent_packs::SentPacks;
 use super::sizes::Sizes;
 
@@ -108,13 +107,13 @@ impl QuerySpec {
         self.snapshots.get_or_init(|| snapshots);
     }
 
-    /// A fresh plan, and the context to run it in. The node that records goes this way too, so
+    /// A fresh draft, and the context to run it in. The node that records goes this way too, so
     /// whatever a query spec lacks, no node's plan has.
-    pub(super) async fn replay(
+    pub(super) async fn draft(
         &self,
         node: &TaskContext,
         sizes: &Sizes,
-    ) -> Result<(Plan, Arc<TaskContext>)> {
+    ) -> Result<(Draft, Arc<TaskContext>)> {
         let state = self.session(node)?;
         let snapshots = (self.snapshots.get())
             .ok_or_else(|| internal_datafusion_err!("a staged plan has come without its tables"))?;
@@ -128,7 +127,7 @@ impl QuerySpec {
         let planning =
             Planning { state, env, packs: self.packs.open(snapshots)?, facts, keeper: None };
         let statement = parse(&self.sql, &views_among(snapshots))?;
-        Ok((plan_for_tasks(planning, statement, sizes).await?, context))
+        Ok((Draft::new(planning, statement, sizes).await?, context))
     }
 
     /// The query's settings and start time, with the memory and the store of `node`, and no tables.

@@ -45,7 +45,7 @@ impl<'a> SharedScans<'a> {
     /// Whether tasks have tiles that are placed on cards, and nothing but whole units besides.
     pub(super) fn are_on_cards(&self) -> bool {
         let is_placed = |(sharing, scan): &(Sharing, &ScanExec)| match sharing {
-            Sharing::ByTime { column: None, .. } => tiles::is_in_one_share(scan),
+            Sharing::ByTime { by_series: false, .. } => tiles::is_in_one_share(scan),
             _ => scan.shared_by().is_some(),
         };
         self.0.iter().any(is_placed)
@@ -67,10 +67,10 @@ impl<'a> SharedScans<'a> {
     /// The tiles of those that are shared by time. All have the same, so that a join finds its matches.
     pub(super) fn tiling(&self, sizes: &Sizes) -> Option<Tiling> {
         let by_time = self.0.iter().filter_map(|&(sharing, scan)| match sharing {
-            Sharing::ByTime { column, reach } => Some((column, reach, scan)),
+            Sharing::ByTime { by_series, reach } => Some((by_series, reach, scan)),
             _ => None,
         });
-        let by_series = by_time.clone().all(|(column, ..)| column.is_some());
+        let by_series = by_time.clone().all(|(by_series, ..)| by_series);
         let reaches = Vec::from_iter(by_time.clone().map(|(_, reach, _)| reach));
         let (.., largest) = by_time.max_by_key(|(.., scan)| effort_rows(scan.files()))?;
         Some(Tiling::new(largest, by_series, &reaches, sizes))
@@ -95,7 +95,7 @@ impl<'a> SharedScans<'a> {
 
     /// The largest of `lists` comes last.
     fn homes(&self, lists: &[List], sizes: &Sizes) -> Vec<Home> {
-        let rows = self.0.iter().map(|(_, scan)| effort_rows(scan.files())).sum();
+        let rows: u64 = self.0.iter().map(|(_, scan)| effort_rows(scan.files())).sum();
         let by_series = self.0.iter().filter_map(|&(sharing, scan)| match sharing {
             Sharing::BySeries { column } => {
                 let is_stored_so = column.is_some() && column == tiles::stored_column(scan);
@@ -112,7 +112,9 @@ impl<'a> SharedScans<'a> {
         let tasks = sizes.tasks_for_rows(rows).min(units.len());
         let mut nodes = BTreeSet::from_iter(readers.iter().flatten().copied());
         // The tiles of the other scans would be downloaded if their readers had no task.
-        for other in others.iter().filter(|it| rows_of(&it.units) > sizes.downloaded_rows) {
+        let row_seconds = self.expected_bytes() as f64 / rows as f64 / sizes.speeds.down_bytes;
+        let seconds = |list: &List| rows_of(&list.units) as f64 * row_seconds;
+        for other in others.iter().filter(|it| seconds(it) > sizes.speeds.stage_seconds) {
             nodes.extend(other.readers.iter().flatten());
         }
         if nodes.is_empty() {

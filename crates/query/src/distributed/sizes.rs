@@ -4,9 +4,12 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 
 use apiary_exec::scan::Share;
+use apiary_planner::optimizer::repeating::Repeating;
 use serde::{Deserialize, Serialize};
 
+use super::choice::Approach;
 use super::halos::LONGEST_HALO_FILE_MICROS;
+use super::speeds::Speeds;
 use super::tiles::LEAST_SHARE_ROWS;
 use super::{Home, Homes};
 
@@ -54,6 +57,12 @@ const MAX_TASKS_BY_SERIES: usize = 64;
 const ROUNDS: u64 = 3;
 const ROUND_ROWS_PER_THREAD: u64 = 4_000_000;
 
+/// A wide shuffle has this many times the usual buckets.
+const WIDENING: usize = 4;
+
+/// What a row of a broadcast side is taken to weigh.
+const BROADCAST_ROW_BYTES: usize = 16;
+
 /// The swarm that a query may be spread over.
 #[derive(Clone, Copy, Debug)]
 pub struct Spread {
@@ -80,7 +89,7 @@ pub(super) struct Sizes {
     pub homes: Vec<Home>,
     /// Those that hold tiles but can run no task just now.
     pub away: Vec<Home>,
-    /// The hash buckets of a shuffle, of which each consumer takes a range.
+    /// The [buckets of a shuffle](Self::shuffle_buckets) as a rule.
     pub buckets: usize,
     /// The rows that a task scans. A scan with no more than the least is not shared out.
     pub task_rows: Range<u64>,
@@ -90,10 +99,11 @@ pub(super) struct Sizes {
     pub share_rows: u64,
     /// A node scans this many rows over its share sooner than another would fetch them.
     pub slack_rows: u64,
-    /// Each site downloads up to this many rows of whole series, if that saves a second pass over the tiles.
-    pub downloaded_rows: u64,
-    /// So many groups are shuffled, even if they are buckets of time that tasks could finish by themselves.
-    pub few_groups: u64,
+    pub speeds: Speeds,
+    /// `None` until one has been [chosen](super::choice).
+    pub approach: Option<Approach>,
+    /// The readings that windows go by, if they are known to repeat.
+    pub repeating: Repeating,
     /// Files that last longer than this are read for a [halo](super::halos) only if a window needs one.
     pub halo_file_micros: i64,
     /// The shuffled bytes, uncompressed, that a task takes in.
@@ -102,8 +112,6 @@ pub(super) struct Sizes {
     pub low_memory_group_rows: Option<u64>,
     /// The largest side of a join that is sent whole to every task.
     pub broadcast_bytes: usize,
-    /// Stages with less input than this in all are left to the node that answers.
-    pub finish_bytes: u64,
     /// The rows that a thread collects before it sorts them into buckets and compresses them.
     pub buffer_bytes: usize,
     /// The compressed bytes at which an object is written and the next begun.
@@ -133,13 +141,13 @@ impl Sizes {
             piece_rows: 1 << 20,
             share_rows: LEAST_SHARE_ROWS,
             slack_rows: 1_500_000 * spread.threads as u64,
-            downloaded_rows: 30_000_000,
-            few_groups: 1_000_000,
+            speeds: Speeds::FARM,
+            approach: None,
+            repeating: Repeating::new(),
             halo_file_micros: LONGEST_HALO_FILE_MICROS,
             task_bytes: 16 << 20..96 << 20,
             low_memory_group_rows: None,
             broadcast_bytes: 16 << 20,
-            finish_bytes: 48 << 20,
             buffer_bytes: 4 << 20,
             object_bytes: 8 << 20,
             inline_bytes: 192 << 10,
@@ -155,7 +163,8 @@ impl Sizes {
             broadcast_bytes: 1 << 20,
             slack_rows: 0,
             halo_file_micros: i64::MAX,
-            finish_bytes: 0,
+            speeds: Speeds { up_bytes: f64::INFINITY, stage_seconds: 0.0, ..sizes.speeds },
+            approach: Some(Approach::default()),
             inline_bytes: 0,
             ..sizes
         }
@@ -174,8 +183,18 @@ impl Sizes {
         BTreeSet::from_iter(self.homes.iter().map(|home| home.site)).len()
     }
 
-    pub(super) fn most_rows_of_whole_series(&self) -> u64 {
-        self.downloaded_rows * self.sites().max(1) as u64
+    pub(super) fn approach(&self) -> Approach {
+        self.approach.unwrap_or_default()
+    }
+
+    /// The rows of the largest side of a join that a task holds.
+    pub(super) fn broadcast_rows(&self) -> f64 {
+        (self.broadcast_bytes / BROADCAST_ROW_BYTES) as f64
+    }
+
+    /// The hash buckets of a shuffle, of which each consumer takes a range.
+    pub(super) fn shuffle_buckets(&self) -> usize {
+        self.buckets * if self.approach().shuffles_widely { WIDENING } else { 1 }
     }
 
     pub(super) fn tasks_for_rows(&self, rows: u64) -> usize {

@@ -12,7 +12,6 @@ use apiary_swarm::jobs::Part;
 use bytes::Bytes;
 use datafusion::common::{Result, internal_datafusion_err};
 use datafusion::execution::{SendableRecordBatchStream, TaskContext};
-use datafusion::physical_expr::PhysicalExpr;
 use datafusion::physical_plan::repartition::RepartitionExec;
 use datafusion::physical_plan::scalar_subquery::ScalarSubqueryExec;
 use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
@@ -24,7 +23,7 @@ use futures::future::try_join_all;
 use futures::{FutureExt, TryStreamExt, stream};
 
 use super::binder::Binder;
-use super::exchange::{Shuffle, Writer};
+use super::exchange::{Shuffle, Sorting, Writer};
 use super::mark::{Mark, Route};
 use super::output::{Kind, Output};
 use super::own_scans::OwnScans;
@@ -113,8 +112,8 @@ impl StagedPlan {
         let missed_before = files.counts().missed_bytes;
         let is_relayed = self.stages.iter().any(|it| it.relay.is_some_and(|it| it.stage == stage));
         let (prefix, context) = (output.prefix.as_str(), &context);
-        let write = |plan: Plan, kind, keys: Option<_>| async move {
-            let shuffle = keys.map(|keys| Shuffle { keys, is_relayed });
+        let write = |plan: Plan, kind, keys: Option<Sorting>| async move {
+            let shuffle = keys.map(|sorting| Shuffle { sorting, is_relayed });
             let writer = Writer::new(bucket, (prefix, kind), plan.schema(), shuffle, &self.sizes)?;
             writer.write(&plan, context, inline_bytes).await
         };
@@ -123,7 +122,7 @@ impl StagedPlan {
             async move { write(ready_to_run(plan, joins, context).await?, Kind::Main, keys).await };
         let mut writes = vec![rows.boxed()];
         for (set, forks) in std::mem::take(&mut binder.forks) {
-            let keys = forks[0].keys.clone();
+            let keys = forks[0].keys.clone().map(Sorting::ByHash);
             let rows = forks.into_iter().map(|it| it.boundaries(joins, Arc::clone(context)));
             let boundaries = write(fusion::in_turn(rows.collect()), Kind::Boundaries(set), keys);
             writes.push(boundaries.boxed());
@@ -132,7 +131,7 @@ impl StagedPlan {
             let (_, relayed) = exchange_at(&path_to(&tree, relay.stage)?);
             for (set, rows, keys) in by_time::sets_of(relayed, relay.stage)? {
                 let rows = binder.bind(&rows, TaskBudget::ONLY, Wrapping(0))?;
-                writes.push(write(rows, Kind::Boundaries(set), keys).boxed());
+                writes.push(write(rows, Kind::Boundaries(set), keys.map(Sorting::ByHash)).boxed());
             }
         }
         output.rows = [try_join_all(writes).await?, passed_on].concat();
@@ -151,6 +150,7 @@ impl StagedPlan {
         context: Arc<TaskContext>,
         joins: Joins,
     ) -> Result<SendableRecordBatchStream> {
+        let outputs = &self.in_step(outputs);
         let (mut inputs, mut wanted) = (BTreeMap::new(), self.answer_inputs.clone());
         while let Some(stage) = wanted.pop() {
             if !outputs.contains_key(&stage) && self.stages[stage].is_optional() {
@@ -184,9 +184,12 @@ fn path_to(top: &Plan, stage: usize) -> Result<Vec<&Plan>> {
 }
 
 fn path_to_stage(top: &Plan, stage: usize) -> Option<Vec<&Plan>> {
+    // Rows that are read twice are run where they were first marked, which is in a subquery if in any.
+    let mut inputs = top.children();
+    inputs.rotate_left(usize::from(top.is::<ScalarSubqueryExec>()));
     let mut path = match Mark::of(top) {
         Some((Mark::Exchange { stage: found, .. }, _)) if found == stage => Vec::new(),
-        _ => top.children().into_iter().find_map(|input| path_to_stage(input, stage))?,
+        _ => inputs.into_iter().find_map(|input| path_to_stage(input, stage))?,
     };
     path.push(top);
     Some(path)
@@ -200,15 +203,17 @@ fn exchange_at<'a>(path: &[&'a Plan]) -> (Route, &'a Plan) {
     }
 }
 
-/// Those of the exchange at which `path` begins, if it is a shuffle.
-fn shuffle_keys(path: &[&Plan]) -> Result<Option<Vec<Arc<dyn PhysicalExpr>>>> {
-    if exchange_at(path).0 != Route::Shuffle {
-        return Ok(None);
+/// How the exchange at which `path` begins sorts its rows into buckets, if it does.
+fn shuffle_keys(path: &[&Plan]) -> Result<Option<Sorting>> {
+    match exchange_at(path).0 {
+        Route::Gather | Route::Runs => return Ok(None),
+        Route::Parcels(parcels) => return Ok(Some(Sorting::InParcels(parcels))),
+        Route::Shuffle => {}
     }
     let consumer = path[1..].iter().find(|it| !it.is::<UnionExec>());
     let repartition = consumer.and_then(|it| it.downcast_ref::<RepartitionExec>());
     match repartition.map(RepartitionExec::partitioning) {
-        Some(Partitioning::Hash(keys, _)) => Ok(Some(keys.clone())),
+        Some(Partitioning::Hash(keys, _)) => Ok(Some(Sorting::ByHash(keys.clone()))),
         _ => Err(internal_datafusion_err!("a shuffle has no keys")),
     }
 }

@@ -18,7 +18,7 @@ use super::homes::{self, Unit};
 use super::proof::{self, Checksum};
 use super::sizes::{Sizes, most_holders};
 
-const DAY_MICROS: i64 = 86_400_000_000;
+pub(super) const DAY_MICROS: i64 = 86_400_000_000;
 /// A day that is doubled this often is longer than any table.
 const MOST_DOUBLINGS: u32 = 16;
 
@@ -182,6 +182,12 @@ pub(super) fn can_be_cut_by_time(
         let most_rows = (LARGE_ONE_IN * even_rows).max(rows / TASKS_AS_QUICK_AS_A_SHUFFLE);
         tiling.units.iter().all(|unit| unit.rows <= most_rows)
     }
+}
+
+/// Whether `scan` reads its time, and can be cut by that into tiles.
+pub(super) fn suit(scan: &ScanExec, reach: Reach, sizes: &Sizes) -> bool {
+    let mut columns = 0..scan.columns().fields().len();
+    columns.any(|column| can_be_cut_by_time(scan, column, reach, sizes))
 }
 
 /// Whether stretches that suit a window's `reach` would keep as many tasks busy as whole series would.

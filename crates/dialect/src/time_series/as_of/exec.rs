@@ -95,6 +95,11 @@ impl AsOfJoinExec {
         AsOfJoinExec::new(self.inputs.clone(), Arc::clone(&self.matching), true, self.schema())
     }
 
+    /// The operands of each equality: over the left input, and over the right.
+    pub fn keys(&self) -> impl Iterator<Item = &[Arc<dyn PhysicalExpr>; 2]> {
+        self.matching.keys.iter().map(|it| &it.operands)
+    }
+
     pub fn has_keys(&self) -> bool {
         !self.matching.keys.is_empty()
     }

@@ -68,7 +68,7 @@ pub async fn with_quantiles_in_two_passes(
     expected_rows: u64,
 ) -> Result<Option<LogicalPlan>> {
     for (file, column) in samples(plan, quantile::is_of_a_column)?.into_iter().flatten() {
-        if repeats(&*Reader::of(&state.task_ctx())?, &file, &column).await != Some(true) {
+        if dictionary_bytes(&*Reader::of(&state.task_ctx())?, &file, &column).await.is_none() {
             let rule = |it: &_| quantile::rewrite(it, LARGE_GROUP_ROWS, expected_rows, 0);
             return rewrite_by(&[&rule], state, plan);
         }
@@ -105,7 +105,7 @@ pub async fn is_called_for(state: &SessionState, plan: &LogicalPlan) -> Result<b
     let reader = Reader::of(&state.task_ctx())?;
     for sample in kept {
         match sample {
-            Some((file, column)) if repeats(&reader, &file, &column).await == Some(true) => {}
+            Some((file, column)) if dictionary_bytes(&reader, &file, &column).await.is_some() => {}
             _ => return Ok(true),
         }
     }
@@ -130,7 +130,7 @@ fn samples(
 
 /// The one column that `values` are made from, and the largest file of its table. That is the same
 /// file from query to query, so its footer is at hand.
-fn sample(values: &Expr, input: &LogicalPlan) -> Option<(ScanFile, String)> {
+pub(super) fn sample(values: &Expr, input: &LogicalPlan) -> Option<(ScanFile, String)> {
     let [Column { name, .. }] = Vec::from_iter(values.column_refs())[..] else { return None };
     let mut file = None;
     let visited = input.apply(|node| {
@@ -146,7 +146,8 @@ fn sample(values: &Expr, input: &LogicalPlan) -> Option<(ScanFile, String)> {
     Some((ScanFile::from(&*visited.ok().and(file)?), name.clone()))
 }
 
-async fn repeats(reader: &Reader, file: &ScanFile, column: &str) -> Option<bool> {
+/// The size of the dictionary of `column`, if its values repeat.
+pub(super) async fn dictionary_bytes(reader: &Reader, file: &ScanFile, column: &str) -> Option<u64> {
     let footer = reader.footer(file).await?;
     let (leaf, _) = parquet_column(footer.parquet_schema(), footer.schema(), column)?;
     let row_group = footer.metadata().row_groups().iter().max_by_key(|it| it.num_rows())?;
@@ -154,7 +155,8 @@ async fn repeats(reader: &Reader, file: &ScanFile, column: &str) -> Option<bool>
     let dictionary_bytes = chunk.data_page_offset() - chunk.dictionary_page_offset()?;
     // One that overflowed holds only the first values, and if they are regular it compresses well.
     let holds_all = chunk.page_encoding_stats_mask()?.is_only(Encoding::RLE_DICTIONARY);
-    Some(holds_all && dictionary_bytes * ROWS_PER_DICTIONARY_BYTE < row_group.num_rows())
+    (holds_all && dictionary_bytes * ROWS_PER_DICTIONARY_BYTE < row_group.num_rows())
+        .then_some(dictionary_bytes as u64)
 }
 
 fn call(expr: &Expr) -> Option<&AggregateFunction> {

@@ -15,7 +15,7 @@ use datafusion::common::{DataFusionError, Result};
 
 pub(super) use frame::Format;
 pub(super) use read::Reader;
-pub(super) use write::{Shuffle, Writer, weigh};
+pub(super) use write::{Shuffle, Sorting, Writer, weigh};
 
 /// Not the seed with which DataFusion shares keys among threads, or the keys of one task would
 /// all go to the same few.

@@ -72,10 +72,11 @@ impl Reader {
     pub(in crate::distributed) fn of_buckets<'a>(
         self,
         rows: impl Iterator<Item = &'a Rows>,
-        buckets: Range<usize>,
+        buckets: &[Range<usize>],
         of: usize,
     ) -> Self {
-        let spans: Vec<_> = rows.flat_map(|rows| spans(rows, &buckets)).collect();
+        let spans_of = |rows| buckets.iter().flat_map(move |buckets| spans(rows, buckets));
+        let spans: Vec<_> = rows.flat_map(spans_of).collect();
         let weights: Vec<_> = spans.iter().map(|span| span.range.end - span.range.start).collect();
         let partitions =
             (0..of).map(|index| spans[TaskBudget { index, of }.take(&weights)].to_vec());

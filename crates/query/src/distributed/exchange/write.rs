@@ -28,6 +28,7 @@ use super::frame::{self, Format};
 use super::{from_bucket, hash_keys};
 use crate::distributed::Plan;
 use crate::distributed::output::{Kind, Object, Rows, object_key};
+use crate::distributed::parcels::Parcels;
 use crate::distributed::sizes::Sizes;
 
 /// The most rows in a frame, which is the size of batch that DataFusion works best with.
@@ -39,9 +40,35 @@ const COPIES: usize = 3;
 /// Keeps a stage whose rows are all inline small enough for the node that answers to do the rest.
 const MOST_INLINE_COMPRESSION: usize = 12;
 
+/// Which bucket a row belongs in.
+pub(in crate::distributed) enum Sorting {
+    ByHash(Vec<Arc<dyn PhysicalExpr>>),
+    InParcels(Parcels),
+}
+
+impl Sorting {
+    fn buckets(&self, sizes: &Sizes) -> usize {
+        match self {
+            Sorting::ByHash(_) => sizes.shuffle_buckets(),
+            Sorting::InParcels(parcels) => parcels.buckets(),
+        }
+    }
+
+    fn bucket_of_each(&self, rows: &RecordBatch, sizes: &Sizes) -> Result<Vec<usize>> {
+        let keys = match self {
+            Sorting::ByHash(keys) => keys,
+            Sorting::InParcels(parcels) => return Ok(parcels.sort(rows)),
+        };
+        let keys = keys.iter().map(|key| key.evaluate(rows)?.into_array(rows.num_rows()));
+        let hashes = hash_keys(&keys.collect::<Result<Vec<_>>>()?, rows.num_rows())?;
+        let buckets = self.buckets(sizes) as u64;
+        Ok(hashes.into_iter().map(|hash| (((hash >> 32) * buckets) >> 32) as usize).collect())
+    }
+}
+
 /// How a writer sorts rows into buckets.
 pub(in crate::distributed) struct Shuffle {
-    pub keys: Vec<Arc<dyn PhysicalExpr>>,
+    pub sorting: Sorting,
     /// Whether a relay comes next. A few rows are then left for it to sort, with those of other tasks.
     pub is_relayed: bool,
 }
@@ -108,8 +135,10 @@ impl Writer {
         let mut state = self.state.lock().await;
         if !state.frames.is_empty() {
             let bytes = state.frame_bytes.max(state.raw_bytes as usize / MOST_INLINE_COMPRESSION);
+            // Every reader would fetch all the parcels with the descriptor.
+            let are_parcels = shuffle.is_some_and(|it| matches!(it.sorting, Sorting::InParcels(_)));
             let inline =
-                state.objects.is_empty() && bytes < inline_bytes.min(self.sizes.inline_bytes);
+                state.objects.is_empty() && !are_parcels && bytes < inline_bytes.min(self.sizes.inline_bytes);
             self.close_object(&mut state, inline).await?;
         }
         state.await_upload().await?;
@@ -159,7 +188,7 @@ impl Writer {
         let frames = self.encode(buffer, shuffle)?;
 
         let mut state = self.state.lock().await;
-        state.buckets = shuffle.map_or(1, |_| self.sizes.buckets);
+        state.buckets = shuffle.map_or(1, |it| it.sorting.buckets(&self.sizes));
         for (bucket, frame) in frames {
             state.raw_bytes += frame::raw_length(&frame) as u64;
             state.frame_bytes += frame.len();
@@ -177,18 +206,16 @@ impl Writer {
         buffer: Vec<RecordBatch>,
         shuffle: Option<&Shuffle>,
     ) -> Result<Vec<(usize, Vec<u8>)>> {
-        let Some(Shuffle { keys, .. }) = shuffle.filter(|_| !buffer.is_empty()) else {
+        let Some(Shuffle { sorting, .. }) = shuffle.filter(|_| !buffer.is_empty()) else {
             // These batches must stay apart, as they do between threads. Without GROUP BY, some
             // aggregates take a batch to hold one thread's state and ignore any further rows.
             return buffer.iter().map(|batch| Ok((0, self.format.encode(batch)?))).collect();
         };
         let batch = concat_batches(&self.format.schema, &buffer)?;
         drop(buffer);
-        let keys = keys.iter().map(|key| key.evaluate(&batch)?.into_array(batch.num_rows()));
-        let hashes = hash_keys(&keys.collect::<Result<Vec<_>>>()?, batch.num_rows())?;
-        let mut rows_by_bucket = vec![Vec::new(); self.sizes.buckets];
-        for (row, hash) in (0..).zip(hashes) {
-            rows_by_bucket[(((hash >> 32) * self.sizes.buckets as u64) >> 32) as usize].push(row);
+        let mut rows_by_bucket = vec![Vec::new(); sorting.buckets(&self.sizes)];
+        for (row, bucket) in (0..).zip(sorting.bucket_of_each(&batch, &self.sizes)?) {
+            rows_by_bucket[bucket].push(row);
         }
         let mut frames = Vec::new();
         for (bucket, rows) in rows_by_bucket.iter().enumerate() {

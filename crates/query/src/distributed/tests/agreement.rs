@@ -14,7 +14,7 @@ use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use super::rig::{Rig, Rows, forced, rows};
+use super::rig::{Rig, Rows, approach, forced, rows, speeds};
 use crate::distributed::sizes::Sizes;
 use crate::distributed::{Home, Joins};
 
@@ -50,17 +50,17 @@ pub(super) fn random_sizes(seed: u64) -> Sizes {
         halo_file_micros: i64::MAX,
         away: Vec::new(),
         share_rows: 1,
-        downloaded_rows: 0,
+        approach: approach(seed),
+        repeating: Default::default(),
         homes: (0..seed % 5).map(|node| Home { cache: node / 2, ..Home::numbered(node) }).collect(),
         task_rows: pick(&[1, 1, 5_000])..u64::MAX,
         piece_rows: pick(&[1, 300, u64::MAX]),
         direct_tasks: pick(&[2, 3, 64, 64]) as usize,
         low_memory_group_rows: seed.is_multiple_of(2).then_some(pick(&[1, 100])),
         slack_rows: seed % 3 * 500,
-        few_groups: 0,
-        task_bytes: pick(&[1, 1, 4_000])..u64::MAX,
+        task_bytes: pick(&[1, 1, 4_000])..if seed % 11 < 4 { u64::MAX } else { 4_000 },
         broadcast_bytes: pick(&[0, 2_000, 1 << 20]) as usize,
-        finish_bytes: pick(&[0, 0, 5_000, 1 << 30]),
+        speeds: speeds(pick(&[0, 0, 5_000, 1 << 30]), false),
         buffer_bytes: pick(&[600, 1 << 20]) as usize,
         object_bytes: pick(&[2_000, 1 << 20]) as usize,
         inline_bytes: pick(&[0, 2_000]) as usize,

@@ -8,7 +8,7 @@ use apiary_swarm::jobs::Part;
 use apiary_table::series_copy::SeriesCopy;
 use arrow::array::{ArrayRef, Int64Array, RecordBatch, TimestampMicrosecondArray};
 
-use super::rig::{Rig, forced};
+use super::rig::{Rig, TWO_PASSES, forced, speeds};
 use super::series::plans_that_agree;
 use crate::distributed::sizes::Sizes;
 use crate::distributed::tiles::Days;
@@ -189,7 +189,7 @@ async fn a_task_is_the_sum_of_its_parts_and_one_that_is_missing_or_doubled_is_fo
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
 async fn totals_are_sent_to_the_tiles_that_need_them() {
     let mut rig = rig().await;
-    let sizes = [Sizes { downloaded_rows: 0, broadcast_bytes: 1 << 15, ..sizes(0) }];
+    let sizes = [Sizes { approach: TWO_PASSES, broadcast_bytes: 1 << 15, ..sizes(0) }];
     let rows = "(SELECT * FROM t WHERE id % 3 = 0)";
     let window = |calls: [&str; 2], order: &str| {
         let w = format!("OVER (PARTITION BY sensor ORDER BY {order})");
@@ -236,7 +236,7 @@ async fn totals_are_sent_to_the_tiles_of_rows_that_a_small_table_chooses() {
     let small = readings(9, 0..1, 40).project(&[1, 3]).unwrap();
     rig.options.clear();
     rig.add("small", small.schema(), [small]).await;
-    let sizes = [Sizes { downloaded_rows: 0, broadcast_bytes: 1 << 15, ..sizes(0) }];
+    let sizes = [Sizes { approach: TWO_PASSES, broadcast_bytes: 1 << 15, ..sizes(0) }];
     let chosen = "t WHERE sensor IN (SELECT sensor FROM small WHERE id < 30)";
     let joined = "small JOIN t USING (sensor)";
     for (over, rows) in [
@@ -271,7 +271,7 @@ async fn more_kinds_of_scan_shuffle_no_rows() {
     let small = readings(9, 0..1, 100).project(&[1, 4]).unwrap();
     rig.options.clear();
     rig.add("small", small.schema(), [small]).await;
-    let sizes = [Sizes { downloaded_rows: 0, broadcast_bytes: 1 << 15, few_groups: 0, ..sizes(1) }];
+    let sizes = [Sizes { approach: TWO_PASSES, broadcast_bytes: 1 << 15, speeds: speeds(0, false), ..sizes(1) }];
     let (w, rows) = ("PARTITION BY sensor ORDER BY ts", "(SELECT * FROM t WHERE id % 5 < 2)");
     let hours = format!(
         "(SELECT sensor, date_trunc('hour', ts) AS ts, sum(x) AS x FROM {rows} GROUP BY 1, 2)"
@@ -318,7 +318,7 @@ async fn more_kinds_of_scan_shuffle_no_rows() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
 async fn an_as_of_join_finds_its_match_on_the_tile_or_among_the_ends_of_other_days() {
     let mut rig = rig().await;
-    let sizes = [Sizes { downloaded_rows: 0, ..sizes(1) }];
+    let sizes = [Sizes { approach: TWO_PASSES, ..sizes(1) }];
     // The first is so sparse that many matches are on another day.
     let rights = ["x = 7 AND id % 2 = 0", "id % 2 = 0"];
     for (number, (kind, operator)) in

@@ -9,7 +9,7 @@ use super::rig::Rig;
 use crate::distributed::sizes::{MAX_DIRECT_TASKS, Sizes};
 use crate::distributed::{Home, Homes, Spread};
 
-const FILES: i64 = 13_105;
+pub(super) const FILES: i64 = 13_105;
 pub(super) const FILE_SECONDS: i64 = 1_200;
 const NODES: usize = 700;
 const COPY_TAG: &str = "apiary.seriesCopy";
@@ -18,7 +18,19 @@ const COPY_TAG: &str = "apiary.seriesCopy";
 /// After them come some `fresh` ones of two million rows that have no copy, and overlap.
 pub(super) async fn history(files: i64, seconds: i64, rows: i64, fresh: i64) -> Rig {
     let mut rig = rig().await;
-    rig.edit_files("t", |all| {
+    repeat_entries(&mut rig, "t", (files, seconds, rows), fresh, |_, _| {});
+    rig
+}
+
+/// Gives `table` such entries in place of its own. Each, and the tag of its copy, is then put through `edit`.
+pub(super) fn repeat_entries(
+    rig: &mut Rig,
+    table: &str,
+    (files, seconds, rows): (i64, i64, i64),
+    fresh: i64,
+    edit: impl Fn(&mut Value, &mut Value),
+) {
+    rig.edit_files(table, |all| {
         let model =
             all.iter().find(|it| it["tags"].to_string().contains("xxh64\\")).unwrap().clone();
         let file = |number: i64| {
@@ -32,6 +44,7 @@ pub(super) async fn history(files: i64, seconds: i64, rows: i64, fresh: i64) -> 
             if number >= files {
                 (stats["numRecords"], copy) = (2_000_000.into(), Value::Null);
             }
+            edit(&mut file, &mut copy);
             file["stats"] = stats.to_string().into();
             file["tags"][COPY_TAG] = copy.to_string().into();
             file["tags"]["apiary.sliceMinutes"] = "5".into();
@@ -43,7 +56,6 @@ pub(super) async fn history(files: i64, seconds: i64, rows: i64, fresh: i64) -> 
         };
         *all = (0..files + fresh).map(file).collect();
     });
-    rig
 }
 
 pub(super) fn farm(slowness: u8) -> Sizes {
@@ -207,7 +219,7 @@ async fn a_live_table_is_not_shuffled_for_its_fresh_files_or_for_a_short_period(
         "SELECT max(n) FROM (SELECT count(*) AS n FROM
            (SELECT sensor, count(nullif(x, 0)) {w} AS run FROM t) GROUP BY sensor, run)"
     );
-    let plan = rig.plan(&islands, Sizes { downloaded_rows: 0, ..farm(1) }).await.unwrap();
+    let plan = rig.plan(&islands, farm(1)).await.unwrap();
     assert_eq!(plan.stages().iter().filter(|it| it.scan_tasks > 0).count(), 1, "one pass");
 }
 

@@ -67,7 +67,7 @@ fn batch(rows: &[Row], first_id: i64) -> RecordBatch {
 }
 
 /// A file with a copy for each day. Then one of late rows, among which are some of absurd times, and one of fresh rows.
-fn files() -> [Vec<RecordBatch>; 2] {
+pub(super) fn files() -> [Vec<RecordBatch>; 2] {
     let rng = &mut ChaCha8Rng::seed_from_u64(1);
     let mut rows = fitful_rows(rng);
     rows.shuffle(rng);

@@ -11,9 +11,10 @@ use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use super::agreement::ask;
 use super::copies::{files, rig_of, sizes};
+use super::rig::speeds;
 use crate::distributed::Joins;
+use crate::distributed::choice::Approach;
 use crate::distributed::sizes::Sizes;
 
 fn query(rng: &mut ChaCha8Rng) -> String {
@@ -150,6 +151,16 @@ async fn generated_stacks_of_windows_agree_whatever_has_become_of_the_copies() {
 }
 
 pub(super) async fn check_on(files: [Vec<RecordBatch>; 2], query: fn(&mut ChaCha8Rng) -> String) {
+    check_with(files, query, |_, sizes| sizes).await;
+}
+
+/// The same with sizes that `vary` by the seed. Returns the plans.
+pub(super) async fn check_with(
+    files: [Vec<RecordBatch>; 2],
+    query: fn(&mut ChaCha8Rng) -> String,
+    vary: fn(u64, Sizes) -> Sizes,
+) -> Vec<String> {
+    let mut plans = Vec::new();
     let (mut rig, files) = (rig_of(files.clone()).await, files.concat());
     rig.options.clear();
     rig.add("plain", Arc::clone(files[0].schema_ref()), files).await;
@@ -163,11 +174,14 @@ pub(super) async fn check_on(files: [Vec<RecordBatch>; 2], query: fn(&mut ChaCha
         let sql = query(rng);
         let sizes = Sizes {
             direct_tasks: *[2, 64].choose(rng).unwrap(),
-            finish_bytes: *[0, 1 << 30].choose(rng).unwrap(),
+            speeds: speeds(*[0, 1 << 30].choose(rng).unwrap(), seed % 5 == 0),
             buffer_bytes: *[1 << 16, 1 << 22].choose(rng).unwrap(),
-            downloaded_rows: *[0, 1 << 30].choose(rng).unwrap(),
+            approach: [true, false].choose(rng).map(|&reads_twice| Approach {
+                reads_twice,
+                sends_parcels: seed % 3 > 0,
+                shuffles_widely: seed % 7 == 0,
+            }),
             broadcast_bytes: *[0, 1 << 16].choose(rng).unwrap(),
-            few_groups: if seed % 5 == 0 { u64::MAX } else { 0 },
             ..sizes(rng.random_range(0..4))
         };
         rig.taken_over = *[None, Some(1), Some(3)].choose(rng).unwrap();
@@ -183,12 +197,17 @@ pub(super) async fn check_on(files: [Vec<RecordBatch>; 2], query: fn(&mut ChaCha
                 None => rig.bucket.delete(std::slice::from_ref(key)).await.unwrap(),
             }
         }
-        let mut expected = ask(&rig.session(), &sql.replace("TABLE", "plain")).await.unwrap();
+        let mut expected = rig.on_one_node(&sql.replace("TABLE", "plain")).await;
         // There is no answer unless the proof has found that each row was counted once.
-        let rows = rig.ask(&sql.replace("TABLE", "t"), sizes).await;
-        let mut rows = rows.unwrap_or_else(|error| panic!("seed {seed}: {sql}\n{error}"));
+        let spread = async {
+            let plan = rig.plan(&sql.replace("TABLE", "t"), vary(seed, sizes)).await?;
+            plans.push(plan.explain(&rig.context()).await?);
+            rig.answer(&plan, &rig.run(&plan).await?).await
+        };
+        let mut rows = spread.await.unwrap_or_else(|error| panic!("seed {seed}: {sql}\n{error}"));
         expected.sort();
         rows.sort();
-        assert!(rows == expected, "seed {seed}: {sql}");
+        assert!(rows == expected, "seed {seed}: {sql}\n{}", plans[plans.len() - 1]);
     }
+    plans
 }

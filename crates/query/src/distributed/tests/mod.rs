@@ -1,5 +1,7 @@
+mod across_series;
 mod agreement;
 mod copies;
+mod farm_scans;
 mod full_size;
 mod halos;
 mod islands;

@@ -19,15 +19,19 @@ use arrow::datatypes::SchemaRef;
 use datafusion::common::Result;
 use datafusion::execution::runtime_env::RuntimeEnv;
 use datafusion::execution::{SessionState, TaskContext};
+use datafusion::physical_plan::collect;
 use datafusion::prelude::SessionContext;
 use futures::{StreamExt, TryStreamExt, stream};
 use parquet::arrow::ArrowWriter;
 use parquet::file::properties::WriterProperties;
 use serde_json::json;
 
-use crate::distributed::planner::{parse, plan_for_tasks};
+use super::agreement::ask;
+use crate::distributed::choice::Approach;
+use crate::distributed::planner::{Draft, parse};
 use crate::distributed::query_spec::snapshots_in;
 use crate::distributed::sizes::Sizes;
+use crate::distributed::speeds::Speeds;
 use crate::distributed::{Home, Homes, Joins, Output, Outputs, Plan, Spread, StagedPlan, Task};
 
 pub(super) struct Rig {
@@ -48,6 +52,22 @@ pub(super) struct Rig {
 pub(super) fn forced() -> Sizes {
     let homes = Homes { present: (1..=3).map(Home::numbered).collect(), away: Vec::new() };
     Sizes::of(&Spread { nodes: 3, threads: 2, force: true }).among(homes)
+}
+
+pub(super) const TWO_PASSES: Option<Approach> =
+    Some(Approach { reads_twice: true, sends_parcels: false, shuffles_widely: false });
+
+/// With these the node that answers takes over stages of less than `finish_bytes`. Buckets of time are grouped on the
+/// tiles unless it `shuffles_groups`.
+pub(super) fn speeds(finish_bytes: u64, shuffles_groups: bool) -> Speeds {
+    let stage_seconds = Speeds::FARM.seconds_on_one_node(finish_bytes as f64);
+    Speeds { stage_seconds, up_bytes: if shuffles_groups { f64::INFINITY } else { 1e-3 }, ..Speeds::FARM }
+}
+
+/// Any approach, or the quickest.
+pub(super) fn approach(number: u64) -> Option<Approach> {
+    let [reads_twice, sends_parcels, shuffles_widely] = [1, 2, 4].map(|bit| (number % 11) & bit > 0);
+    (number % 11 < 8).then_some(Approach { reads_twice, sends_parcels, shuffles_widely })
 }
 
 impl Rig {
@@ -191,7 +211,17 @@ impl Rig {
 
     /// The plan as DataFusion makes it, with no marks.
     pub(super) async fn uncut(&self, sql: &str, sizes: &Sizes) -> Result<Plan> {
-        plan_for_tasks(self.planning(), parse(sql, &Default::default())?, sizes).await
+        Draft::new(self.planning(), parse(sql, &Default::default())?, sizes).await?.plan(sizes).await
+    }
+
+    /// The rows of `sql` without any task.
+    pub(super) async fn on_one_node(&self, sql: &str) -> Rows {
+        // DataFusion's own parser lacks this form of the as-of join, and its time zones mean something else.
+        if sql.contains("ASOF ") || sql.contains("AT TIME ZONE") {
+            let uncut = self.uncut(sql, &forced()).await.unwrap();
+            return rows(&collect(uncut, self.context()).await.unwrap());
+        }
+        ask(&self.session(), sql).await.unwrap_or_else(|error| panic!("{sql}\n{error}"))
     }
 
     pub(super) async fn plan(&self, sql: &str, sizes: Sizes) -> Result<StagedPlan> {

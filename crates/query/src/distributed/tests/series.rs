@@ -4,11 +4,11 @@ use std::sync::Arc;
 
 use arrow::array::{ArrayRef, Int64Array, RecordBatch, TimestampMicrosecondArray};
 use chrono::DateTime;
-use datafusion::physical_plan::{collect, displayable};
+use datafusion::physical_plan::displayable;
 use serde_json::json;
 
 use super::agreement::ask;
-use super::rig::{Rig, forced, rows};
+use super::rig::{Rig, forced, speeds};
 use crate::distributed::Joins;
 use crate::distributed::sizes::Sizes;
 
@@ -57,7 +57,7 @@ pub(super) async fn rig() -> Rig {
 /// With the boundaries mended by tasks, by the node that answers, and beside relays.
 pub(super) fn all_sizes() -> [Sizes; 3] {
     let sizes = || Sizes { piece_rows: 300, ..forced() };
-    [sizes(), Sizes { finish_bytes: 1 << 30, ..sizes() }, Sizes { direct_tasks: 2, ..sizes() }]
+    [sizes(), Sizes { speeds: speeds(1 << 30, true), ..sizes() }, Sizes { direct_tasks: 2, ..sizes() }]
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -138,13 +138,7 @@ async fn tasks_share_by_time_if_frames_are_short_and_can_fall_back_on_sorts() {
 
 /// The marked plans of `sql` for each of `sizes`, which must give one node's rows however tasks join.
 pub(super) async fn plans_that_agree(rig: &mut Rig, sql: &str, sizes: &[Sizes]) -> Vec<String> {
-    // DataFusion's own parser lacks this form of the as-of join, and its time zones mean something else.
-    let mut expected = if sql.contains("ASOF ") || sql.contains("AT TIME ZONE") {
-        let uncut = rig.uncut(sql, &forced()).await.unwrap();
-        rows(&collect(uncut, rig.context()).await.unwrap())
-    } else {
-        ask(&rig.session(), sql).await.unwrap()
-    };
+    let mut expected = rig.on_one_node(sql).await;
     let (is_ordered, mut texts) = (sql.ends_with("ORDER BY id"), Vec::new());
     if !is_ordered {
         expected.sort();

@@ -11,7 +11,7 @@ use datafusion::execution::runtime_env::RuntimeEnvBuilder;
 use rand::{Rng, SeedableRng};
 
 use super::agreement::{ask, tables};
-use super::rig::{Rig, forced};
+use super::rig::{Rig, forced, speeds};
 use crate::distributed::planner::{is_worth_spreading_by_forecast, may_end_early};
 use crate::distributed::sizes::Sizes;
 use crate::distributed::{PlannedDifferently, Spread, StagedPlan, is_worth_spreading};
@@ -269,7 +269,7 @@ async fn more_data_than_a_node_has_memory_is_split_further_or_refused() {
     let sizes = Sizes {
         task_rows: 1..500_000,
         task_bytes: 1..4 << 20,
-        finish_bytes: 4 << 20,
+        speeds: speeds(4 << 20, true),
         buffer_bytes: 1 << 20,
         ..usual()
     };
