@@ -141,7 +141,10 @@ fn within_and_beyond(right: &LogicalPlan) -> Result<(LogicalPlan, Option<Logical
 }
 
 /// Whether one of `keys` is what the copies of the table that `rows` reads are ordered by.
-fn is_stored_by_one_of<'a>(rows: &LogicalPlan, keys: impl Iterator<Item = &'a Expr>) -> Result<bool> {
+fn is_stored_by_one_of<'a>(
+    rows: &LogicalPlan,
+    keys: impl Iterator<Item = &'a Expr>,
+) -> Result<bool> {
     let keys = keys.filter_map(Expr::try_as_col).cloned().collect();
     let Some((source, origins)) = origins(rows, keys)? else { return Ok(false) };
     let stored = source.stored_by();
@@ -150,7 +153,11 @@ fn is_stored_by_one_of<'a>(rows: &LogicalPlan, keys: impl Iterator<Item = &'a Ex
 
 /// The first of `widths` of which `rows` have not too many ends. The last of `columns` must be the time of their table,
 /// and the others must follow from the series.
-fn width_with_few_ends(rows: &LogicalPlan, columns: &[Column], widths: &[u64]) -> Result<Option<u64>> {
+fn width_with_few_ends(
+    rows: &LogicalPlan,
+    columns: &[Column],
+    widths: &[u64],
+) -> Result<Option<u64>> {
     let Some((source, origins)) = origins(rows, columns.to_vec())? else { return Ok(None) };
     let Some((Origin::Table(time), keys)) = origins.split_last() else { return Ok(None) };
     let values = keys.iter().zip(columns).map(|(origin, key)| match origin {

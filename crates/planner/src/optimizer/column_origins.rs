@@ -141,7 +141,11 @@ pub(super) fn with_column(
 }
 
 /// The column of `input` whose values this `column` of `plan` has.
-pub(super) fn column_below(plan: &LogicalPlan, input: &LogicalPlan, column: Column) -> Option<Column> {
+pub(super) fn column_below(
+    plan: &LogicalPlan,
+    input: &LogicalPlan,
+    column: Column,
+) -> Option<Column> {
     let position = plan.schema().maybe_index_of_column(&column)?;
     match plan {
         LogicalPlan::SubqueryAlias(_) => Some(input.schema().qualified_field(position).into()),

@@ -8,6 +8,7 @@ mod column_origins;
 pub mod explain;
 pub mod facts;
 mod first_of_key;
+pub mod flat_lines;
 pub mod fusion;
 mod group_constants;
 pub mod interval_join;

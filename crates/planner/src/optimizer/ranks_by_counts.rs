@@ -32,13 +32,17 @@ use datafusion::logical_expr::{
 };
 
 use super::column_origins::{origins, table_columns, with_time};
-use super::repeating::as_integer;
+use super::repeating::{Repeating, as_integer, repeats};
 
 /// `plan`, which is refined, with every such window replaced, if it has any.
-pub fn rewrite(state: &SessionState, plan: &LogicalPlan) -> Result<Option<LogicalPlan>> {
+pub fn rewrite(
+    state: &SessionState,
+    plan: &LogicalPlan,
+    repeating: &Repeating,
+) -> Result<Option<LogicalPlan>> {
     let rewritten = plan.clone().transform_up(|node| match &node {
         LogicalPlan::Window(window) => {
-            Ok(by_counts(state, window)?.map_or(Transformed::no(node), Transformed::yes))
+            Ok(by_counts(state, window, repeating)?.map_or(Transformed::no(node), Transformed::yes))
         }
         _ => Ok(Transformed::no(node)),
     })?;
@@ -110,7 +114,11 @@ impl Ranking {
     }
 }
 
-fn by_counts(state: &SessionState, window: &Window) -> Result<Option<LogicalPlan>> {
+fn by_counts(
+    state: &SessionState,
+    window: &Window,
+    repeating: &Repeating,
+) -> Result<Option<LogicalPlan>> {
     let (mut input, columns) = (LogicalPlan::clone(&window.input), window.input.schema().columns());
     let calls = window.window_expr.iter().map(|call| {
         let Expr::WindowFunction(call) = call.clone().unalias_nested().data else { return None };
@@ -127,6 +135,7 @@ fn by_counts(state: &SessionState, window: &Window) -> Result<Option<LogicalPlan
         || !series.iter().all(|key| key.get_type(input.schema()).is_ok_and(is_exact))
         || series.iter().chain(order.iter().map(|it| &it.expr)).any(Expr::is_volatile)
         || !value.expr.get_type(input.schema())?.is_numeric()
+        || !repeats(&value.expr, repeating)
         || origins(&input, Vec::new())?.is_none()
         || !first.parts_ties() && !tie_breaks.is_empty()
     {
@@ -186,7 +195,9 @@ fn by_counts(state: &SessionState, window: &Window) -> Result<Option<LogicalPlan
         let numbers = framed(row_number(), keys.clone(), by_time, WindowFrameBound::CurrentRow);
         rows = rows.window([numbers.alias(&nth)])?;
         for (ranking, ..) in &calls {
-            results.push(ranking.value(Counts { before: ident(&before), ..of_counts() }, integer(&nth))?);
+            results.push(
+                ranking.value(Counts { before: ident(&before), ..of_counts() }, integer(&nth))?,
+            );
         }
     } else {
         for (number, (ranking, ..)) in calls.iter().enumerate() {
@@ -199,12 +210,18 @@ fn by_counts(state: &SessionState, window: &Window) -> Result<Option<LogicalPlan
     let (on, nulls) = ((names("key"), names("own")), NullEquality::NullEqualsNull);
     let joined = counts.project(sent)?.join_detailed(rows, JoinType::Inner, on, None, nulls)?;
     let results = results.into_iter().zip(&window.schema.fields()[columns.len()..]);
-    let results = results.map(|(it, field)| cast(it, field.data_type().clone()).alias(field.name()));
+    let results =
+        results.map(|(it, field)| cast(it, field.data_type().clone()).alias(field.name()));
     joined.project(columns.iter().cloned().map(Expr::Column).chain(results))?.build().map(Some)
 }
 
 /// `call` over the rows from the first of its partition to `end`.
-fn framed(mut call: WindowFunction, keys: Vec<Expr>, order: Vec<Sort>, end: WindowFrameBound) -> Expr {
+fn framed(
+    mut call: WindowFunction,
+    keys: Vec<Expr>,
+    order: Vec<Sort>,
+    end: WindowFrameBound,
+) -> Expr {
     let start = WindowFrameBound::Preceding(ScalarValue::UInt64(None));
     call.params.window_frame = WindowFrame::new_bounds(WindowFrameUnits::Rows, start, end);
     (call.params.partition_by, call.params.order_by) = (keys, order);

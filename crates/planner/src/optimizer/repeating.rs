@@ -46,6 +46,11 @@ pub async fn keys_of_windows(state: &SessionState, plan: &LogicalPlan) -> Result
     Ok(repeating)
 }
 
+/// Whether `key` is made from one column that is among those.
+pub(super) fn repeats(key: &Expr, repeating: &Repeating) -> bool {
+    matches!(Vec::from_iter(key.column_refs())[..], [column] if repeating.contains_key(&column.name))
+}
+
 /// If `key` is a float, an integer that ties and sorts just as it does in a window, which goes by its bits.
 pub(super) fn as_integer(key: Expr, schema: &DFSchema) -> Result<Expr> {
     if !key.get_type(schema)?.is_floating() {

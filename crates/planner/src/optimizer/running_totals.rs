@@ -26,8 +26,8 @@ use datafusion::common::{Column, JoinType, NullEquality, Result, ScalarValue};
 use datafusion::execution::{FunctionRegistry, SessionState};
 use datafusion::logical_expr::expr::{NullTreatment, Sort, WindowFunction};
 use datafusion::logical_expr::{
-    Expr, ExprFunctionExt, LogicalPlan, LogicalPlanBuilder, Window, WindowFrame, WindowFrameBound,
-    WindowFrameUnits, ident, lit, when,
+    Expr, ExprFunctionExt, ExprSchemable, LogicalPlan, LogicalPlanBuilder, Window, WindowFrame,
+    WindowFrameBound, WindowFrameUnits, cast, ident, lit, when,
 };
 
 use super::column_origins::table_columns;
@@ -44,11 +44,55 @@ pub fn rewrite(state: &SessionState, plan: &LogicalPlan) -> Result<Option<Logica
     }
     let rewritten = plan.clone().transform_up(|node| match &node {
         LogicalPlan::Window(window) => {
-            Ok(by_days(state, window)?.map_or(Transformed::no(node), Transformed::yes))
+            let carried = match as_sums_and_counts(state, window)? {
+                Some((parts, means)) => by_days(state, &parts)?
+                    .map(|it| LogicalPlanBuilder::from(it).project(means)?.build())
+                    .transpose()?,
+                None => by_days(state, window)?,
+            };
+            Ok(carried.map_or(Transformed::no(node), Transformed::yes))
         }
         _ => Ok(Transformed::no(node)),
     })?;
     rewritten.transformed.then(|| optimize_again(state, rewritten.data)).transpose()
+}
+
+/// `window` with a sum and a count in place of each mean of floats, if it has any, and its columns in terms of that.
+fn as_sums_and_counts(
+    state: &SessionState,
+    window: &Window,
+) -> Result<Option<(Window, Vec<Expr>)>> {
+    let columns = window.input.schema().columns();
+    let (mut calls, mut outputs) =
+        (Vec::new(), Vec::from_iter(columns.iter().cloned().map(Expr::from)));
+    for (written, result) in window.window_expr.iter().zip(&window.schema.fields()[columns.len()..])
+    {
+        let mut add = |call: Expr| {
+            let name = format!("__running_{}_part_{}", columns.len(), calls.len());
+            calls.push(call.alias(&name));
+            ident(name)
+        };
+        let output = match written.clone().unalias_nested().data {
+            Expr::WindowFunction(call)
+                if call.fun.name() == "avg"
+                    && call.params.args[0].get_type(window.input.schema())?
+                        == DataType::Float64 =>
+            {
+                let of = |name| {
+                    Result::<_>::Ok(WindowFunction {
+                        fun: state.udaf(name)?.into(),
+                        ..(*call).clone()
+                    })
+                };
+                // Where the count is zero the sum is NULL.
+                add(of("sum")?.into()) / cast(add(of("count")?.into()), DataType::Float64)
+            }
+            call => add(call),
+        };
+        outputs.push(output.alias(result.name()));
+    }
+    let has_means = calls.len() > window.window_expr.len();
+    has_means.then(|| Ok((Window::try_new(calls, window.input.clone())?, outputs))).transpose()
 }
 
 /// How the value of a call follows from its value before the day, and its value within it.

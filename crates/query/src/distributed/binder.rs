@@ -108,7 +108,9 @@ impl<'a> Binder<'a> {
             {
                 self.bind(input, task_budget, share)
             }
-            Mark::Held { .. } if stage_inputs(input).iter().all(|it| self.inputs.contains_key(it)) => {
+            Mark::Held { .. }
+                if stage_inputs(input).iter().all(|it| self.inputs.contains_key(it)) =>
+            {
                 self.bind(input, task_budget, share)
             }
             // The node that answers has taken the stage over, and must run it only once.
@@ -207,8 +209,14 @@ impl<'a> Binder<'a> {
 
     /// `operator` over its inputs. The small side of a join comes last if it is sent in parcels, when it is known which
     /// tiles the large side has.
-    fn bind_inputs(&mut self, operator: &Plan, task_budget: TaskBudget, share: Checksum) -> Result<Plan> {
-        let (mut inputs, before) = (Vec::from_iter(operator.children().into_iter().cloned()), self.scans.read.len());
+    fn bind_inputs(
+        &mut self,
+        operator: &Plan,
+        task_budget: TaskBudget,
+        share: Checksum,
+    ) -> Result<Plan> {
+        let (mut inputs, before) =
+            (Vec::from_iter(operator.children().into_iter().cloned()), self.scans.read.len());
         let mut parcels = None;
         for input in &mut inputs {
             match Mark::of(input) {
@@ -221,6 +229,8 @@ impl<'a> Binder<'a> {
             self.tiles = tiles.map(|(_, tile)| tile.clone()).collect();
             *input = self.bind(input, task_budget, share)?;
             self.tiles.clear();
+            // The copies of a join would share the small side of whichever ran first.
+            return with_children(Arc::clone(operator), inputs)?.reset_state();
         }
         with_children(Arc::clone(operator), inputs)
     }

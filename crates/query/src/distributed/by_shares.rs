@@ -87,7 +87,7 @@ fn shares_for(top: &Plan, keeps_every_value: bool) -> Option<usize> {
 
 /// The most shares that pay, if each input of `operator` has in its column of `key` what the scans below are stored by.
 fn most_shares(operator: &Plan, key: &Key) -> Option<u64> {
-    key.bucket_micros.is_none().then_some(())?;
+    key.is_a_copy().then_some(())?;
     let mut most = MOST_SHARES;
     for (input, column) in operator.children().into_iter().zip(&key.columns) {
         // An input without the key would be run again for each share.

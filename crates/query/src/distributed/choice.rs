@@ -11,6 +11,7 @@ use datafusion::common::Result;
 use datafusion::logical_expr::LogicalPlan;
 use serde::{Deserialize, Serialize};
 
+use super::colocation::has_a_shifted_key;
 use super::cut::{Cutter, is_large_shuffle};
 use super::estimate::Estimate;
 use super::mark::Mark;
@@ -28,6 +29,8 @@ pub(super) struct Approach {
     pub reads_twice: bool,
     /// Whether joins send [parcels](super::parcels) wherever they can.
     pub sends_parcels: bool,
+    /// Whether a join on a time that is [shifted](super::colocation) is run on the tiles.
+    pub shifts_tiles: bool,
     /// Whether a large shuffle has a task for each of four times as many buckets. That takes relays, and many requests.
     pub shuffles_widely: bool,
 }
@@ -74,24 +77,34 @@ pub(super) async fn quickest(draft: &Draft, mut sizes: Sizes, id: u64) -> Result
     let with = |approach| Sizes { approach: Some(approach), ..sizes.clone() };
     let best_of = async |query: &LogicalPlan, approach| {
         let plan = async |sizes| Candidate::of(draft.physical(query, &sizes).await?, sizes, id);
-        let plain = plan(with(approach)).await?;
-        if plain.is_quick() || !joins::could_send_parcels(&plain.plan, &sizes)? {
-            return Result::<_>::Ok(plain);
+        let mut best = plan(with(approach)).await?;
+        let plain = Arc::clone(&best.plan);
+        if !best.is_quick() && plain.exists(|it| Ok(has_a_shifted_key(it, &sizes)))? {
+            let shifted = with(Approach { shifts_tiles: true, ..approach });
+            best = best.or(Candidate::of(Arc::clone(&plain), shifted, id)?);
         }
-        Ok(plain.or(plan(with(Approach { sends_parcels: true, ..approach })).await?))
+        if !best.is_quick() && joins::could_send_parcels(&plain, &sizes)? {
+            let approach = Approach { sends_parcels: true, ..best.cut.sizes.approach() };
+            best = best.or(plan(with(approach)).await?);
+        }
+        Result::<_>::Ok(best)
     };
     let mut best = best_of(&draft.query, Approach::default()).await?;
     if !best.is_quick()
         && let Some(query) = two_passes::rewrite(draft.state(), &draft.query, &sizes)?
     {
-        best = best.or(best_of(&query, Approach { reads_twice: true, ..Approach::default() }).await?);
+        best =
+            best.or(best_of(&query, Approach { reads_twice: true, ..Approach::default() }).await?);
     }
     let wide = with(Approach { shuffles_widely: true, ..best.cut.sizes.approach() });
     let has_large_shuffle = |operator: &Plan| {
         let exchange = Mark::of(operator).filter(|(it, _)| matches!(it, Mark::Exchange { .. }));
         Ok(exchange.is_some_and(|(_, top)| is_large_shuffle(top, &wide)))
     };
-    if !best.is_quick() && sizes.slots > sizes.direct_tasks && best.cut.marked.exists(has_large_shuffle)? {
+    if !best.is_quick()
+        && sizes.slots > sizes.direct_tasks
+        && best.cut.marked.exists(has_large_shuffle)?
+    {
         let wide = Candidate::of(Arc::clone(&best.plan), wide, id)?;
         best = best.or(wide);
     }

@@ -19,7 +19,8 @@
 //! are cut into [tiles](super::tiles) along it. Both sides of a join are followed, and cut alike.
 //!
 //! A bucket of the time that divides a day does as well as the time itself, since stretches then begin where
-//! buckets do.
+//! buckets do. If one side's time is *shifted*, as to meet the same hour of another day, a task reads that side for
+//! other times than its own. Its card has them only as far as its [halo](super::halos) goes.
 
 use apiary_dialect::limits::{GuardExec, PartitionWindowAggExec};
 use apiary_dialect::time_series::AsOfJoinExec;
@@ -29,9 +30,10 @@ use apiary_planner::optimizer::series_order::{
     Above, Reach, SeriesAggregateExec, SortedBySeriesExec, SortedWindowExec, bucket_of,
     copied_column, reach_of, relies_on_series_order,
 };
-use datafusion::common::JoinType;
+use arrow::datatypes::{DataType, TimeUnit};
+use datafusion::common::{JoinType, ScalarValue};
 use datafusion::logical_expr::Operator;
-use datafusion::physical_expr::expressions::{BinaryExpr, InListExpr, IsNullExpr};
+use datafusion::physical_expr::expressions::{BinaryExpr, InListExpr, IsNullExpr, Literal};
 use datafusion::physical_expr::split_conjunction;
 use datafusion::physical_expr::utils::collect_columns;
 use datafusion::physical_plan::aggregates::{AggregateExec, AggregateMode};
@@ -45,14 +47,16 @@ use datafusion::physical_plan::windows::{BoundedWindowAggExec, WindowAggExec};
 use datafusion::physical_plan::{ExecutionPlan, ExecutionPlanProperties, Partitioning};
 
 use super::Plan;
+use super::counts::Expr;
 use super::cut::is_shared;
 use super::mark::Sharing;
 use super::need::{Need, allowed_below, need};
 use super::sizes::Sizes;
-use super::tiles;
+use super::tiles::{self, DAY_MICROS};
 
-/// What the totals of a group take in a shuffle.
-const GROUP_BYTES: f64 = 8.0;
+/// What the keys and totals of a group take in a shuffle, and in memory.
+const PACKED_GROUP_BYTES: f64 = 8.0;
+const RAW_GROUP_BYTES: f64 = 56.0;
 
 /// Columns of an operator's output. Rows that agree on both are yielded by one task.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -61,13 +65,19 @@ pub(super) struct Keys {
     time: Option<usize>,
     /// What the stretches of time must suit.
     reach: Reach,
+    /// What is added to the time before it is used as a key.
+    shift_micros: i64,
 }
 
 impl Keys {
     /// How a scan with these keys is shared.
     pub(super) fn sharing(self) -> Sharing {
         match self.time {
-            Some(_) => Sharing::ByTime { by_series: self.series.is_some(), reach: self.reach },
+            Some(_) => Sharing::ByTime {
+                by_series: self.series.is_some(),
+                reach: self.reach,
+                shift_micros: self.shift_micros,
+            },
             None => Sharing::BySeries { column: self.series },
         }
     }
@@ -92,9 +102,11 @@ impl Slicing {
     pub(super) fn of_inputs(self, operator: &Plan, above: Above, sizes: &Sizes) -> Vec<Slicing> {
         let all = |slicing| vec![slicing; operator.children().len()];
         match (self, need(operator)) {
-            (Slicing::ByKeys(Keys { series, time, reach }), _) => {
+            (Slicing::ByKeys(Keys { series, time, reach, shift_micros }), _) => {
                 let below = |key| key_below(operator, key).expect("the key has been followed");
-                by_keys(series.map(below).as_ref(), time.map(below).as_ref(), reach)
+                let shifted =
+                    |key: Key| Key { shift_micros: key.shift_micros + shift_micros, ..key };
+                by_keys(series.map(below).as_ref(), time.map(below).map(shifted).as_ref(), reach)
             }
             (Slicing::ByTiles(keys), Need::Shuffle) => all(Slicing::ByKeys(keys)),
             _ if let Some(sorted) = operator.downcast_ref() => {
@@ -119,6 +131,18 @@ pub(super) struct Key {
     pub columns: Vec<Option<usize>>,
     /// If the key is only a bucket of any of those, a width that holds whole buckets of all.
     pub bucket_micros: Option<i64>,
+    /// If the key is such a time with an interval added, the length of that.
+    pub shift_micros: i64,
+}
+
+impl Key {
+    fn copy_of(columns: Vec<Option<usize>>) -> Key {
+        Key { columns, bucket_micros: None, shift_micros: 0 }
+    }
+
+    pub(super) fn is_a_copy(&self) -> bool {
+        (self.bucket_micros, self.shift_micros) == (None, 0)
+    }
 }
 
 /// The narrowest width that holds whole buckets of both. It divides a day, as they do.
@@ -138,9 +162,10 @@ pub(super) fn by_series(key: &Key) -> Vec<Slicing> {
 
 fn by_keys(series: Option<&Key>, time: Option<&Key>, reach: Reach) -> Vec<Slicing> {
     let inputs = series.or(time).map_or(0, |key| key.columns.len());
+    let shift_micros = time.map_or(0, |key| key.shift_micros);
     let of = |input: usize| match [series, time].map(|key| key.and_then(|it| it.columns[input])) {
         [None, None] => Slicing::Any,
-        [series, time] => Slicing::ByKeys(Keys { series, time, reach }),
+        [series, time] => Slicing::ByKeys(Keys { series, time, reach, shift_micros }),
     };
     (0..inputs).map(of).collect()
 }
@@ -171,7 +196,8 @@ impl<'a> Followed<'a> {
     }
 
     fn is_series(&self, suits: impl Fn(&Origin) -> bool) -> bool {
-        self.bucket_micros().is_none() && self.origins.iter().all(suits)
+        self.bucket_micros().is_none()
+            && self.origins.iter().all(|it| it.route.shift_micros == 0 && suits(it))
     }
 
     /// How to slice the inputs by this key, if it is the time of each scan. An operator above has this `reach`
@@ -188,7 +214,10 @@ impl<'a> Followed<'a> {
             let is_on_cards = stored.is_some()
                 || it.scan.shared_by().is_none()
                 || tiles::is_in_one_share(it.scan);
+            let shift_micros = it.route.shift_micros;
             !it.route.looks_across_time
+                && (shift_micros == 0
+                    || sizes.approach().shifts_tiles && shift_micros % bucket_micros == 0)
                 && (is_on_cards || !it.route.is_reduced && !it.scan.is_of_few_series())
                 && !it.leaves_few_groups(stored.is_some(), sizes)
                 && tiles::can_be_cut_by_time(it.scan, it.column, reach, sizes)
@@ -208,6 +237,13 @@ fn without_shuffle(operator: &Plan, sizes: &Sizes) -> Option<Vec<Slicing>> {
     })
 }
 
+/// Whether `operator` joins on a time that is shifted.
+pub(super) fn has_a_shifted_key(operator: &Plan, sizes: &Sizes) -> bool {
+    let is_shifted = |key: &Followed| key.origins.iter().any(|it| it.route.shift_micros != 0);
+    matches!(need(operator), Need::SameKeys)
+        && Followed::keys_of(operator, sizes).iter().any(is_shifted)
+}
+
 /// The keys of the rows that would be shuffled for `sorted`, if each task can sort those of its own tiles instead.
 fn on_tiles(sorted: &SortedBySeriesExec, above: Above, sizes: &Sizes) -> Option<Keys> {
     let Above::Stretches(reach) = above else { return None };
@@ -220,7 +256,7 @@ fn on_tiles(sorted: &SortedBySeriesExec, above: Above, sizes: &Sizes) -> Option<
     let shuffle = path.find(|it| !only_sorts(it)).filter(|it| matches!(need(it), Need::Shuffle))?;
     let keys = Followed::keys_of(shuffle, sizes);
     let stored = keys.iter().find(|key| key.is_series(|it| it.is_stored_by_series()));
-    let time = Key { columns: vec![Some(sorted.time())], bucket_micros: None };
+    let time = Key::copy_of(vec![Some(sorted.time())]);
     match Followed::of(shuffle, time, sizes)?.by_time(stored, reach, sizes)?[..] {
         [Slicing::ByKeys(keys)] => Some(keys),
         _ => None,
@@ -236,7 +272,7 @@ pub(super) fn keys_of(operator: &Plan) -> Vec<Key> {
     let key = |number: usize| {
         let sources = inputs.iter().map(|keys| keys[number]).collect::<Option<Vec<_>>>()?;
         let bucket_micros = sources.iter().map(|it| it.1).fold(None, common_width);
-        Some(Key { columns: sources.iter().map(|it| Some(it.0)).collect(), bucket_micros })
+        Some(Key { bucket_micros, ..Key::copy_of(sources.iter().map(|it| Some(it.0)).collect()) })
     };
     let are_alike = inputs.iter().all(|keys| keys.len() == inputs[0].len());
     (0..inputs[0].len()).filter(|_| are_alike).filter_map(key).collect()
@@ -265,6 +301,7 @@ struct Route {
     looks_across_time: bool,
     /// If the key is only a bucket of the scan's column, a width that holds whole buckets.
     bucket_micros: Option<i64>,
+    shift_micros: i64,
 }
 
 impl Route {
@@ -274,6 +311,7 @@ impl Route {
         is_grouped: false,
         looks_across_time: false,
         bucket_micros: None,
+        shift_micros: 0,
     };
 }
 
@@ -299,9 +337,10 @@ impl Origin<'_> {
         let series = tiles::stored_column(self.scan).filter(|_| by_series);
         let series = series.and_then(|column| self.scan.values_of(column, None)).unwrap_or(1);
         let buckets = self.scan.values_of(self.column, Some(micros as u64));
-        let up_bytes = sizes.speeds.up_bytes * sizes.sites().max(1) as f64;
-        let seconds = |buckets| buckets as f64 * series as f64 * GROUP_BYTES / up_bytes;
-        buckets.is_none_or(|it| !sizes.speeds.is_noticed(seconds(it)))
+        let (speeds, groups) = (sizes.speeds, buckets.unwrap_or(0) as f64 * series as f64);
+        let upload = groups * PACKED_GROUP_BYTES / speeds.up_bytes / sizes.sites().max(1) as f64;
+        let needs_a_stage = !speeds.is_for_one_node(groups * RAW_GROUP_BYTES);
+        !speeds.is_noticed(upload + if needs_a_stage { speeds.stage_seconds } else { 0.0 })
     }
 
     /// A task that has whole series must download them, since cards hold stretches of time. Downloading a
@@ -322,7 +361,10 @@ fn follow_inputs<'a>(
     route: Route,
     origins: &mut Vec<Origin<'a>>,
 ) -> Option<()> {
+    // Two shifts could add up to whole buckets although neither is.
+    (route.shift_micros == 0 || key.shift_micros == 0).then_some(())?;
     let route = Route {
+        shift_micros: route.shift_micros + key.shift_micros,
         above: allowed_below(operator, route.above),
         is_reduced: route.is_reduced || reduces(operator),
         is_grouped: route.is_grouped || operator.downcast_ref().is_some_and(keeps_only_totals),
@@ -373,7 +415,16 @@ pub(super) fn key_below(operator: &Plan, column: usize) -> Option<Key> {
         return None;
     }
     if let Some((column, micros)) = bucketed(operator, column) {
-        return Some(Key { columns: vec![Some(column)], bucket_micros: Some(micros) });
+        return Some(Key { bucket_micros: Some(micros), ..Key::copy_of(vec![Some(column)]) });
+    }
+    if let Some(projection) = operator.downcast_ref::<ProjectionExec>()
+        && let Some((time, shift_micros)) =
+            shift_of(&projection.expr()[column].expr, projection.input())
+    {
+        let copy = copied_column(time, projection.input()).map(|column| (column, None));
+        let (column, bucket_micros) =
+            copy.or_else(|| bucket_of(time).map(|(it, micros)| (it, Some(micros))))?;
+        return Some(Key { columns: vec![Some(column)], bucket_micros, shift_micros });
     }
     let (input, column) = source(operator, column)?;
     match need {
@@ -387,9 +438,29 @@ pub(super) fn key_below(operator: &Plan, column: usize) -> Option<Key> {
         _ => {
             let inputs = 0..operator.children().len();
             let columns = inputs.map(|other| (other == input).then_some(column)).collect();
-            Some(Key { columns, bucket_micros: None })
+            Some(Key::copy_of(columns))
         }
     }
+}
+
+/// The time that `key` adds a fixed interval to, and the length of that.
+pub(super) fn shift_of<'a>(key: &'a Expr, rows: &Plan) -> Option<(&'a Expr, i64)> {
+    let sum = key.downcast_ref::<BinaryExpr>()?;
+    let sign = match sum.op() {
+        Operator::Plus => 1,
+        Operator::Minus => -1,
+        _ => return None,
+    };
+    let (time, interval) = (sum.left(), sum.right());
+    matches!(time.data_type(&rows.schema()).ok()?, DataType::Timestamp(TimeUnit::Microsecond, _))
+        .then_some(())?;
+    let ScalarValue::IntervalMonthDayNano(Some(it)) = interval.downcast_ref::<Literal>()?.value()
+    else {
+        return None;
+    };
+    (it.months == 0 && it.nanoseconds % 1_000 == 0).then_some(())?;
+    let micros = i64::from(it.days).checked_mul(DAY_MICROS)?.checked_add(it.nanoseconds / 1_000)?;
+    Some((time, micros.checked_mul(sign)?))
 }
 
 /// The column of its input that `operator` puts in buckets to make its own `column`, and their width.

@@ -1,7 +1,7 @@
 //! About how many rows an operator yields, and how many values a key has.
 //!
 //! The ledger says how many rows, series and hours a scan has, and from those follow the groups of most aggregates.
-//! What is not known is taken to be large.
+//! What is not known is taken to be large, unless a wrong guess could cost only time.
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
@@ -15,8 +15,9 @@ use apiary_planner::optimizer::series_order::copied_column;
 use apiary_planner::optimizer::top_rows::TopRowsExec;
 use arrow::datatypes::DataType;
 use datafusion::common::JoinType;
-use datafusion::physical_expr::PhysicalExpr;
+use datafusion::physical_expr::expressions::Literal;
 use datafusion::physical_expr::utils::collect_columns;
+use datafusion::physical_expr::{PhysicalExpr, ScalarFunctionExpr};
 use datafusion::physical_plan::aggregates::{AggregateExec, AggregateMode};
 use datafusion::physical_plan::filter::FilterExec;
 use datafusion::physical_plan::joins::{CrossJoinExec, HashJoinExec, NestedLoopJoinExec};
@@ -37,6 +38,9 @@ const FILTERED: f64 = 4.0;
 
 /// And one in this many to have a chance of being among the first few of its group.
 const AMONG_THE_TOP: f64 = 1_000.0;
+
+/// How many values a label is guessed to have, such as a status or what a `CASE` gives.
+const LABELS: f64 = 10.0;
 
 /// A table of no more rows than this describes series, as one of fields or of sensors does.
 const SMALL_TABLE_ROWS: u64 = 100_000;
@@ -64,6 +68,7 @@ struct Values {
 /// Remembers what it has found, by the addresses of operators. So it must not outlive any that it is asked about.
 pub(super) struct Counter<'a> {
     sizes: &'a Sizes,
+    guesses: bool,
     rows: RefCell<BTreeMap<usize, f64>>,
     values: RefCell<BTreeMap<(usize, usize, Option<u64>), Option<Values>>>,
 }
@@ -93,7 +98,12 @@ pub(super) fn largest_scan(plan: &Plan) -> Option<&ScanExec> {
 
 impl<'a> Counter<'a> {
     pub(super) fn new(sizes: &'a Sizes) -> Self {
-        Counter { sizes, rows: RefCell::default(), values: RefCell::default() }
+        Counter { sizes, guesses: false, rows: RefCell::default(), values: RefCell::default() }
+    }
+
+    /// One that takes an unknown key for some kind of label, unless it is a time or a float.
+    pub(super) fn guessing(sizes: &'a Sizes) -> Self {
+        Counter { guesses: true, ..Counter::new(sizes) }
     }
 
     /// The rows of `plan`, in all tasks together.
@@ -177,6 +187,12 @@ impl<'a> Counter<'a> {
         Some(combinations(&self.values_of_all(keys, plan)?))
     }
 
+    /// The same, if one of them is a reading.
+    pub(super) fn groups_by_readings(&self, keys: &[Expr], plan: &Plan) -> Option<f64> {
+        let all = self.values_of_all(keys, plan)?;
+        all.iter().any(|it| it.kind == Kind::Readings).then(|| combinations(&all))
+    }
+
     /// Whether all the rows of a series agree on `keys`.
     pub(super) fn keep_series_whole(&self, keys: &[Expr], plan: &Plan) -> bool {
         let is_of_series = |it: &Values| matches!(it.kind, Kind::Stored | Kind::Series);
@@ -184,7 +200,12 @@ impl<'a> Counter<'a> {
     }
 
     fn values_of_all(&self, keys: &[Expr], plan: &Plan) -> Option<Vec<Values>> {
-        keys.iter().map(|key| self.values_of(key, plan, None)).collect()
+        let guess = |key: &Expr| {
+            let kind = key.data_type(&plan.schema()).ok().filter(|_| self.guesses)?;
+            (!kind.is_temporal() && !kind.is_floating())
+                .then_some(Values { count: LABELS, kind: Kind::Readings })
+        };
+        keys.iter().map(|key| self.values_of(key, plan, None).or_else(|| guess(key))).collect()
     }
 
     /// With `bucket_micros` the key must come from the time, and it is those buckets that are counted.
@@ -196,7 +217,8 @@ impl<'a> Counter<'a> {
         match &Vec::from_iter(collect_columns(key))[..] {
             _ if key.data_type(&plan.schema()).ok()? == DataType::Boolean => readings(2.0),
             [] if !key.is_volatile_node() => readings(1.0),
-            [column] => self.values_in(plan, column.index(), usual_micros(key).max(bucket_micros)),
+            [_] if let Some(count) = values_of_a_part(key) => readings(count),
+            [column] => self.values_in(plan, column.index(), width_of(key).max(bucket_micros)),
             _ => None,
         }
     }
@@ -205,7 +227,8 @@ impl<'a> Counter<'a> {
         if let Some(scan) = plan.downcast_ref() {
             let mut known = self.values.borrow_mut();
             let values = known.entry((address(plan), column, bucket_micros));
-            return *values.or_insert_with(|| self.values_in_scan(scan, plan, column, bucket_micros));
+            return *values
+                .or_insert_with(|| self.values_in_scan(scan, plan, column, bucket_micros));
         }
         if let Some(projection) = plan.downcast_ref::<ProjectionExec>() {
             let key = &projection.expr()[column].expr;
@@ -245,12 +268,41 @@ impl<'a> Counter<'a> {
             Some(count) if bucket_micros.is_some() => (count, Kind::Times),
             Some(count) if scan.shared_by() != Some(name) => (count, Kind::Series),
             Some(count) if scan.named_hashes().is_some() => (count, Kind::Stored),
-            Some(count) => (count * self.rows(plan) / effort_rows(scan.files()) as f64, Kind::Stored),
+            Some(count) => {
+                (count * self.rows(plan) / effort_rows(scan.files()) as f64, Kind::Stored)
+            }
+            None if table_rows <= SMALL_TABLE_ROWS && self.guesses => {
+                ((table_rows as f64).sqrt(), Kind::Series)
+            }
             None if table_rows <= SMALL_TABLE_ROWS => (table_rows as f64, Kind::Series),
             None => (*self.sizes.repeating.get(name)? as f64, Kind::Readings),
         };
         Some(Values { count: count.max(1.0), kind })
     }
+}
+
+/// The function that `key` calls, and the unit of time that is its first argument.
+fn unit_of(key: &Expr) -> Option<(&str, String)> {
+    let call = key.downcast_ref::<ScalarFunctionExpr>()?;
+    let unit = call.args().first()?.downcast_ref::<Literal>()?.value().try_as_str()??;
+    Some((call.name(), unit.to_lowercase()))
+}
+
+/// About how long the buckets are that `key` puts a time in, at the least.
+fn width_of(key: &Expr) -> Option<u64> {
+    let days = match unit_of(key).as_ref().map(|(_, unit)| unit.as_str()) {
+        Some("week") => 7,
+        Some("month" | "quarter" | "year") => 28,
+        _ => return usual_micros(key),
+    };
+    usual_micros(key).map(|_| days * DAY_MICROS as u64)
+}
+
+/// How many values `key` has, if it is a part of a time that comes round again.
+fn values_of_a_part(key: &Expr) -> Option<f64> {
+    let (_, unit) = unit_of(key).filter(|(function, _)| *function == "date_part")?;
+    let parts = [("minute", 60.0), ("hour", 24.0), ("dow", 7.0), ("isodow", 7.0), ("month", 12.0)];
+    parts.into_iter().find_map(|(name, count)| (name == unit).then_some(count))
 }
 
 /// A field's sensors are no other field's, and buckets of two kinds cut one line of time.

@@ -105,13 +105,21 @@ impl<'a> Cutter<'a> {
                 Slicing::ForParcels(reach)
                     if !scan.is_in_series_order() && tiles::suit(scan, reach, self.sizes) =>
                 {
-                    Sharing::ByTime { by_series: scan.shared_by().is_some(), reach }
+                    Sharing::ByTime {
+                        by_series: scan.shared_by().is_some(),
+                        reach,
+                        shift_micros: 0,
+                    }
                 }
                 _ if !scan.is_in_series_order() => Sharing::ByFiles,
                 _ if let Above::Stretches(reach) = above
                     && tiles::are_enough(scan, reach, self.sizes) =>
                 {
-                    Sharing::ByTime { by_series: tiles::stored_column(scan).is_some(), reach }
+                    Sharing::ByTime {
+                        by_series: tiles::stored_column(scan).is_some(),
+                        reach,
+                        shift_micros: 0,
+                    }
                 }
                 _ => Sharing::BySeries { column: tiles::stored_column(scan) },
             };
@@ -133,7 +141,9 @@ impl<'a> Cutter<'a> {
         if let Some(recursion) = operator.downcast_ref::<RecursiveQueryExec>() {
             // The recursive term runs again and again on rows that only this task has.
             if recursion.recursive_term().exists(|it| Ok(it.is::<MaterializeExec>()))? {
-                return not_impl_err!("other nodes cannot share rows with the rounds of a recursion");
+                return not_impl_err!(
+                    "other nodes cannot share rows with the rounds of a recursion"
+                );
             }
             let start = self.mark(recursion.static_term(), Above::Anything, Slicing::Any)?;
             let terms = vec![self.gather(start)?, Arc::clone(recursion.recursive_term())];
@@ -150,7 +160,11 @@ impl<'a> Cutter<'a> {
         if let Some(sides) = Sides::of(operator).filter(|_| sends_parcels)
             && let Some(addresses) = sides.addresses(sides.large_rows(), self.sizes)
         {
-            let slicing = if is_free { Slicing::ForParcels(addresses.reach()) } else { slicings[1 - sides.small] };
+            let slicing = if is_free {
+                Slicing::ForParcels(addresses.reach())
+            } else {
+                slicings[1 - sides.small]
+            };
             let large = self.mark(sides.large_rows(), above, slicing)?;
             return self.send_parcels((operator, sides), large, above);
         }
@@ -207,7 +221,8 @@ impl<'a> Cutter<'a> {
     fn mark_held(&mut self, result: &Plan, name: &str) -> Result<Marked> {
         if !self.held.marked.contains_key(name) {
             let rows = self.mark(result.children()[0], Above::Anything, Slicing::Any)?;
-            let (first, layout) = (self.stages.len(), self.held.layout(result, !rows.sliced, self.sizes));
+            let (first, layout) =
+                (self.stages.len(), self.held.layout(result, !rows.sliced, self.sizes));
             let stored = match layout.keys(result) {
                 None => self.exchange(rows, Route::Gather)?,
                 Some(keys) => {
@@ -229,7 +244,12 @@ impl<'a> Cutter<'a> {
     }
 
     /// The `join` with this `large` side, which is sent the small one in parcels if it is shared by tiles.
-    fn send_parcels(&mut self, (join, sides): (&Plan, Sides), large: Marked, above: Above) -> Result<Marked> {
+    fn send_parcels(
+        &mut self,
+        (join, sides): (&Plan, Sides),
+        large: Marked,
+        above: Above,
+    ) -> Result<Marked> {
         let (small, sizes) = (sides.small_rows(), self.sizes);
         let rows = Counter::new(sizes).rows(small);
         let parcels = sides.addresses(&large.plan, sizes).and_then(|it| it.mark(rows, sizes));
@@ -264,7 +284,8 @@ impl<'a> Cutter<'a> {
         slicing: Slicing,
     ) -> Result<Marked> {
         let children = operator.children();
-        let has_stages = children[0].exists(|it| Ok(is_shared(it, self.sizes) || it.is::<MaterializeExec>()))?;
+        let has_stages =
+            children[0].exists(|it| Ok(is_shared(it, self.sizes) || it.is::<MaterializeExec>()))?;
         let mut subqueries = Vec::new();
         for subquery in &children[1..] {
             let subquery = self.mark(subquery, Above::Anything, Slicing::Any)?;

@@ -9,15 +9,17 @@ use std::fmt;
 use apiary_dialect::time_series::AsOfJoinExec;
 use apiary_exec::scan::{ScanExec, effort_rows};
 use apiary_planner::optimizer::series_order::SortedBySeriesExec;
+use datafusion::physical_plan::Partitioning;
 use datafusion::physical_plan::aggregates::{AggregateExec, AggregateMode};
 use datafusion::physical_plan::joins::{CrossJoinExec, HashJoinExec};
 use datafusion::physical_plan::repartition::RepartitionExec;
 use datafusion::physical_plan::sorts::sort::SortExec;
-use datafusion::physical_plan::Partitioning;
 
 use super::counts::{Counter, days_of, largest_scan};
+use super::halos::KEPT_HALO_MICROS;
 use super::mark::{Mark, Route, Sharing, stage_operators};
 use super::sizes::Sizes;
+use super::tiles::DAY_MICROS;
 use super::{Plan, Stage, tiles};
 
 /// What a board takes for a row, in nanoseconds.
@@ -57,7 +59,7 @@ pub(super) struct Estimate {
 impl Estimate {
     /// That of a `marked` plan which has these `stages`.
     pub(super) fn of(marked: &Plan, stages: &[Stage], sizes: &Sizes) -> Estimate {
-        let counter = Counter::new(sizes);
+        let counter = Counter::guessing(sizes);
         let mut estimator = Estimator { counter, stages, sizes, estimate: Estimate::default() };
         let mut answer = Seconds::default();
         estimator.add(marked, Part::ALL, &Spread::ONE, &mut answer);
@@ -74,10 +76,12 @@ impl Estimate {
 struct Part {
     board: f64,
     site: f64,
+    /// Whether it is done a few tiles at a time, and so holds little.
+    is_in_turn: bool,
 }
 
 impl Part {
-    const ALL: Part = Part { board: 1.0, site: 1.0 };
+    const ALL: Part = Part { board: 1.0, site: 1.0, is_in_turn: false };
 }
 
 /// Where the tasks of a stage run.
@@ -92,7 +96,7 @@ impl Spread {
 
     /// That of work which is done so many times over, evenly.
     fn part(&self, copies: f64) -> Part {
-        Part { board: copies / self.boards, site: copies / self.sites }
+        Part { board: copies / self.boards, site: copies / self.sites, ..Part::ALL }
     }
 }
 
@@ -120,9 +124,7 @@ impl Estimator<'_> {
             meant.map(|(.., rows)| self.counter.raw_bytes(rows)).sum()
         };
         let (all_bytes, shuffled_bytes) = (bytes_of(|_| true), bytes_of(|it| it == Route::Shuffle));
-        let is_left_out = stage.is_optional()
-            && speeds.is_for_one_node(all_bytes)
-            && !self.stages.iter().any(|it| !it.is_optional() && it.inputs.contains(&number));
+        let is_left_out = !self.needs_tasks(number) && speeds.is_for_one_node(all_bytes);
         let trips = if is_left_out { 0.0 } else { speeds.stage_seconds };
         // Relays wait beside the tasks that they read, and leave many rows where they are.
         if stage.relay.is_some() {
@@ -137,7 +139,8 @@ impl Estimator<'_> {
         let sites = boards.min(self.sizes.sites().max(1) as f64);
         let spread = Spread { boards, sites, has_scans: stage.scan_tasks > 0 };
         let largest = operators.iter().map(|it| self.largest_part(it)).fold(0.0, f64::max);
-        let part = Part { board: largest.max(1.0 / boards), site: largest.max(1.0 / sites) };
+        let part =
+            Part { board: largest.max(1.0 / boards), site: largest.max(1.0 / sites), ..Part::ALL };
         let mut seconds = Seconds { trips, ..Seconds::default() };
         self.add(top, part, &spread, &mut seconds);
         if !is_left_out {
@@ -147,10 +150,20 @@ impl Estimator<'_> {
         self.estimate.stages.insert(number, seconds);
     }
 
+    /// Whether the stage `number` scans, or leads to one that does.
+    fn needs_tasks(&self, number: usize) -> bool {
+        let mut needs = Vec::from_iter(self.stages.iter().map(|it| !it.is_optional()));
+        for (later, stage) in self.stages.iter().enumerate().rev() {
+            stage.inputs.iter().for_each(|&input| needs[input] |= needs[later]);
+        }
+        needs[number]
+    }
+
     /// The most of its rows that `operator` keeps in one task, however many tasks there are.
     fn largest_part(&self, operator: &Plan) -> f64 {
         let busiest_series = |scan: &ScanExec| {
-            let file = scan.files().iter().filter(|it| it.copy.is_some()).max_by_key(|it| it.rows)?;
+            let file =
+                scan.files().iter().filter(|it| it.copy.is_some()).max_by_key(|it| it.rows)?;
             Some(f64::from(file.copy.as_ref()?.most_rows) / file.rows as f64)
         };
         if let Some((Mark::Scan { sharing, .. }, scan)) = Mark::of(operator)
@@ -162,8 +175,9 @@ impl Estimator<'_> {
                 _ => busiest_series(scan).unwrap_or(0.0) / days_of(scan),
             };
         }
-        let is_shuffle =
-            |it: &Plan| matches!(Mark::of(it), Some((Mark::Exchange { route: Route::Shuffle, .. }, _)));
+        let is_shuffle = |it: &Plan| {
+            matches!(Mark::of(it), Some((Mark::Exchange { route: Route::Shuffle, .. }, _)))
+        };
         let Some(repartition) = operator.downcast_ref::<RepartitionExec>() else { return 0.0 };
         let (rows, Partitioning::Hash(keys, _)) = (repartition.input(), repartition.partitioning())
         else {
@@ -193,12 +207,16 @@ impl Estimator<'_> {
                 return self.add_scan((scan, sharing), part, spread, seconds);
             }
             Some((Mark::Parcels { copies, .. }, _)) if spread.has_scans => {
-                part = spread.part(f64::from(copies));
+                part = Part { is_in_turn: true, ..spread.part(f64::from(copies)) };
             }
             Some((Mark::Everywhere | Mark::Parcels { .. }, _)) => part = spread.part(spread.boards),
             Some((Mark::Once, _)) => part = Part::ALL,
+            Some((Mark::InTurn { .. }, _)) => part.is_in_turn = true,
             Some(_) => {}
-            None => seconds.processor += self.nanos(operator, part, spread) / 1e9,
+            None => {
+                seconds.processor += self.nanos(operator, part, spread) / 1e9;
+                self.add_spilling(operator, part, seconds);
+            }
         }
         operator.children().into_iter().for_each(|input| self.add(input, part, spread, seconds));
     }
@@ -219,20 +237,49 @@ impl Estimator<'_> {
         let (is_on_cards, part) = match sharing {
             Sharing::ByFiles | Sharing::ByTime { by_series: true, .. } => (true, part),
             Sharing::ByTime { .. } => (tiles::is_in_one_share(scan), part),
-            Sharing::BySeries { column } if column.is_none() || column != tiles::stored_column(scan) => {
+            Sharing::BySeries { column }
+                if column.is_none() || column != tiles::stored_column(scan) =>
+            {
                 (false, spread.part(spread.boards))
             }
             Sharing::BySeries { .. } | Sharing::None => (false, part),
         };
+        let beyond_the_halo = match sharing {
+            Sharing::ByTime { shift_micros, .. } => {
+                (shift_micros.saturating_abs() - KEPT_HALO_MICROS).max(0) as f64 / DAY_MICROS as f64
+            }
+            _ => 0.0,
+        };
         let copied = scan.files().iter().filter(|it| it.copy.is_some()).map(|it| it.rows);
         let on_cards = match is_on_cards && self.sizes.has_cards() {
-            true => copied.sum::<u64>() as f64 / all_rows,
+            true => copied.sum::<u64>() as f64 / all_rows * (1.0 - beyond_the_halo).max(0.0),
             false => 0.0,
         };
         seconds.card += bytes * on_cards * part.board / speeds.card_bytes;
         seconds.down += bytes * (1.0 - on_cards) * part.site / speeds.down_bytes;
         let columns = scan.columns().fields().len() as f64;
         seconds.processor += rows * columns * part.board * COLUMN_NANOS / 1e9;
+    }
+
+    /// A sort or a join that does not fit in memory writes its rows to the card, in order, and reads them back.
+    fn add_spilling(&self, operator: &Plan, part: Part, seconds: &mut Seconds) {
+        let (inputs, is_join) = (operator.children(), operator.is::<HashJoinExec>());
+        if part.is_in_turn || !is_join && (!operator.is::<SortExec>() || operator.fetch().is_some())
+        {
+            return;
+        }
+        let part_of = |input: &Plan| match Mark::of(input) {
+            Some((Mark::Everywhere, _)) => 1.0,
+            Some((Mark::Parcels { .. }, _)) => 0.0,
+            _ => part.board,
+        };
+        let bytes = |input: &&Plan| self.counter.raw_bytes(input) * part_of(input);
+        if bytes(&inputs[0]) > self.sizes.task_bytes.end as f64 {
+            seconds.card += inputs.iter().map(bytes).sum::<f64>() / self.sizes.speeds.card_bytes;
+            let rows =
+                inputs.iter().filter(|_| is_join).map(|it| self.counter.rows(it) * part_of(it));
+            seconds.processor += rows.sum::<f64>() * SORTED_NANOS / 1e9;
+        }
     }
 
     /// The time that the busiest board takes over `operator` itself.
@@ -246,14 +293,19 @@ impl Estimator<'_> {
         });
         let output = self.counter.rows(operator) * part.board;
         match Vec::from_iter(inputs)[..] {
-            [held, rows] if operator.is::<HashJoinExec>() => held * HELD_NANOS + rows * LOOKED_UP_NANOS,
+            [held, rows] if operator.is::<HashJoinExec>() => {
+                held * HELD_NANOS + rows * LOOKED_UP_NANOS
+            }
             [rows, held] if operator.is::<AsOfJoinExec>() => (held + rows) * LOOKED_UP_NANOS,
             [_, _] if operator.is::<CrossJoinExec>() => output * STREAMED_NANOS,
             [rows] if let Some(aggregate) = operator.downcast_ref::<AggregateExec>() => {
                 let is_of_runs = *aggregate.mode() == AggregateMode::Partial;
-                rows * if is_of_runs { STREAMED_NANOS } else { LOOKED_UP_NANOS } + output * HELD_NANOS
+                rows * if is_of_runs { STREAMED_NANOS } else { LOOKED_UP_NANOS }
+                    + output * HELD_NANOS
             }
-            [rows] if operator.is::<SortExec>() && operator.fetch().is_none() => rows * SORTED_NANOS,
+            [rows] if operator.is::<SortExec>() && operator.fetch().is_none() => {
+                rows * SORTED_NANOS
+            }
             [rows] if operator.is::<RepartitionExec>() || operator.is::<SortedBySeriesExec>() => {
                 rows * LOOKED_UP_NANOS
             }

@@ -86,7 +86,11 @@ impl Results {
 
     /// How to slice the inputs of `operator`, which needs equal keys together, if one of those keys comes only from
     /// results that can be stored by it. From now on they are.
-    pub(super) fn without_shuffle(&mut self, operator: &Plan, sizes: &Sizes) -> Option<Vec<Slicing>> {
+    pub(super) fn without_shuffle(
+        &mut self,
+        operator: &Plan,
+        sizes: &Sizes,
+    ) -> Option<Vec<Slicing>> {
         let (counter, mut best) = (Counter::new(sizes), None::<(f64, _, _)>);
         for key in keys_of(operator) {
             let mut origins = Vec::new();
@@ -94,7 +98,8 @@ impl Results {
             let Some(&(first, first_column)) = origins.first() else { continue };
             let type_of = |rows: &Plan, column| rows.schema().field(column).data_type().clone();
             let suits = |&(result, column): &(&Plan, usize)| {
-                let is_alike = |it: &(&Plan, usize)| name_of(it.0) != name_of(result) || it.1 == column;
+                let is_alike =
+                    |it: &(&Plan, usize)| name_of(it.0) != name_of(result) || it.1 == column;
                 origins.iter().all(is_alike)
                     && type_of(result, column) == type_of(first, first_column)
                     && match self.layouts.get(name_of(result)) {
@@ -102,7 +107,8 @@ impl Results {
                         None => !are_few(result, sizes),
                     }
             };
-            let Some(column) = hashed(first, first_column).filter(|_| origins.iter().all(suits)) else {
+            let Some(column) = hashed(first, first_column).filter(|_| origins.iter().all(suits))
+            else {
                 continue;
             };
             // With fewer values most tasks would have nothing to do.
@@ -113,7 +119,8 @@ impl Results {
             }
         }
         let (_, key, origins) = best?;
-        let layouts = origins.into_iter().map(|(it, at)| (name_of(it).to_owned(), Layout::ByColumn(at)));
+        let layouts =
+            origins.into_iter().map(|(it, at)| (name_of(it).to_owned(), Layout::ByColumn(at)));
         self.layouts.extend(layouts);
         Some(by_series(&key))
     }
@@ -121,7 +128,7 @@ impl Results {
 
 /// Adds the columns of results that this `key` of `operator` is a copy of. `None` if any of them is something else.
 fn follow<'a>(operator: &'a Plan, key: &Key, origins: &mut Vec<(&'a Plan, usize)>) -> Option<()> {
-    (key.bucket_micros.is_none() && !operator.children().is_empty()).then_some(())?;
+    (key.is_a_copy() && !operator.children().is_empty()).then_some(())?;
     for (input, column) in operator.children().into_iter().zip(&key.columns) {
         match *column {
             None => {}

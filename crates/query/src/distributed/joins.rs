@@ -39,11 +39,18 @@ pub(super) fn could_send_parcels(plan: &Plan, sizes: &Sizes) -> Result<bool> {
     })
 }
 
+fn is_shuffled(sides: Sides) -> bool {
+    sides.join.downcast_ref().map(HashJoinExec::partition_mode) == Some(&PartitionMode::Partitioned)
+}
+
+/// A side that has no address may be a little too large to be sent whole as a rule, and still be better sent than met.
 fn suit_parcels(sides: Sides, sizes: &Sizes) -> bool {
     let (counter, large) = (Counter::new(sizes), sides.large_rows());
     expected_rows(sides.small_rows()) as f64 > sizes.task_rows.start as f64
         && counter.rows(sides.small_rows()) * LARGER_BY <= counter.rows(large)
-        && sides.addresses(large, sizes).is_some()
+        && (sides.addresses(large, sizes).is_some()
+            || counter.rows(sides.small_rows()) <= LARGER_BY * sizes.broadcast_rows()
+                && is_shuffled(sides))
 }
 
 impl ChooseBroadcasts {
@@ -79,16 +86,20 @@ impl ChooseBroadcasts {
     /// Whether every task can have all of the small side. DataFusion takes groups for a tenth of their rows, so every
     /// reading would be shuffled to meet its own average. The brackets of quantiles count too, since their number is limited.
     fn is_small(&self, sides: Sides) -> bool {
-        let (counter, small, large) = (Counter::new(&self.0), sides.small_rows(), sides.large_rows());
+        let (counter, small, large) =
+            (Counter::new(&self.0), sides.small_rows(), sides.large_rows());
         let (ours, theirs): (Vec<_>, Vec<_>) = sides.keys().into_iter().unzip();
         // Nothing is known of totals that come from summaries, but there is one for each key that they are joined by.
         let columns = ours.into_iter().filter_map(|it| copied_column(it, small)).collect();
         let keys = Vec::from_iter(theirs.into_iter().cloned());
         let totals = is_grouped_by(small, columns).then(|| counter.groups(&keys, large)).flatten();
-        let (rows, scanned) = (counter.rows(small).min(totals.unwrap_or(f64::MAX)), expected_rows(large));
+        let (rows, scanned) =
+            (counter.rows(small).min(totals.unwrap_or(f64::MAX)), expected_rows(large));
         let copies = rows * self.0.tasks_for_rows(scanned) as f64;
         are_brackets(&small.schema())
-            || rows <= self.0.broadcast_rows() && copies <= scanned as f64 && rows < counter.rows(large)
+            || rows <= self.0.broadcast_rows()
+                && copies <= scanned as f64
+                && rows < counter.rows(large)
     }
 }
 

@@ -59,6 +59,8 @@ pub(super) enum Sharing {
     ByTime {
         by_series: bool,
         reach: Reach,
+        /// A task has the rows whose time, with this added, is in its tiles.
+        shift_micros: i64,
     },
 }
 
@@ -70,7 +72,13 @@ impl fmt::Display for Sharing {
             Sharing::BySeries { .. } => "Some series to each task",
             Sharing::ByTime { by_series: false, .. } => "Some stretches of time to each task",
             Sharing::ByTime { by_series: true, .. } => "Some days of some series to each task",
-        })
+        })?;
+        match self {
+            Sharing::ByTime { shift_micros: micros, .. } if *micros != 0 => {
+                write!(f, ", shifted by {} s", micros / 1_000_000)
+            }
+            _ => Ok(()),
+        }
     }
 }
 

@@ -261,7 +261,9 @@ impl StagedPlan {
         let (mut outputs, mut lacking) = (outputs.clone(), Vec::new());
         if self.answer_inputs.iter().any(|stage| !outputs.contains_key(stage)) {
             for stage in &self.stages {
-                let lacks = |&it: &usize| lacking[it] || self.stages[it].is_held && !outputs.contains_key(&it);
+                let lacks = |&it: &usize| {
+                    lacking[it] || self.stages[it].is_held && !outputs.contains_key(&it)
+                };
                 lacking.push(stage.inputs.iter().any(lacks));
             }
             outputs.retain(|&stage, _| lacking.get(stage) != Some(&true));

@@ -47,7 +47,19 @@ impl<'a> OwnScans<'a> {
     pub(super) fn whole(plan: &'a StagedPlan) -> Self {
         let (place, part, tiling, tile, margins, group, read, narrowed, witnesses, ruled_out) =
             Default::default();
-        OwnScans { plan, place, part, tiling, tile, margins, group, read, narrowed, witnesses, ruled_out }
+        OwnScans {
+            plan,
+            place,
+            part,
+            tiling,
+            tile,
+            margins,
+            group,
+            read,
+            narrowed,
+            witnesses,
+            ruled_out,
+        }
     }
 
     pub(super) fn new(
@@ -119,13 +131,17 @@ impl<'a> OwnScans<'a> {
                 };
                 self.audited((number, &own), None, share * proof::share(index..index + 1, of))
             }
-            Sharing::ByTime { by_series, reach } => {
+            Sharing::ByTime { by_series, reach, shift_micros } => {
                 let (mut scans, margins) = (Vec::new(), at_least(reach, self.margins));
                 for group in self.groups(u64::MAX)? {
-                    let (narrowed, all_files) = self.narrowed((number, scan), reach)?;
-                    let (times, mut series) = (widened(&group.times, margins), Share::ALL);
+                    let (narrowed, all_files) =
+                        self.narrowed((number, scan), reach, shift_micros)?;
+                    let (times, mut series) =
+                        (before_a_shift(&widened(&group.times, margins), shift_micros), Share::ALL);
                     let mut own = narrowed.within(&times);
-                    if let Some(column) = scan.shared_by().filter(|_| by_series && group.series != series) {
+                    if let Some(column) =
+                        scan.shared_by().filter(|_| by_series && group.series != series)
+                    {
                         (own, series) = (own.for_share(column, group.series), group.series);
                     }
                     let ruled_out = all_files - proof::of_files(id, own.files());
@@ -145,13 +161,15 @@ impl<'a> OwnScans<'a> {
         &mut self,
         (number, scan): (usize, &ScanExec),
         reach: Reach,
+        shift_micros: i64,
     ) -> Result<&(ScanExec, Checksum)> {
         if !self.narrowed.contains_key(&number) {
             let (tiling, own) = self.tiling()?;
             let groups = tiling.groups(own, u64::MAX);
             let times = groups.iter().flat_map(|group| group.times.ranges()).cloned().collect();
             let halos = [self.tile.map_or(0, |_| MOST_HALO_MICROS); 2];
-            let narrowed = scan.within(&widened(&times, at_least(reach, halos)));
+            let narrowed = scan
+                .within(&before_a_shift(&widened(&times, at_least(reach, halos)), shift_micros));
             self.narrowed.insert(number, (narrowed, proof::of_files(self.plan.id, scan.files())));
         }
         Ok(&self.narrowed[&number])
@@ -183,6 +201,14 @@ impl<'a> OwnScans<'a> {
 
 fn at_least(reach: Reach, [before, after]: [i64; 2]) -> [i64; 2] {
     [reach.before_micros.max(before), reach.after_micros.max(after)]
+}
+
+/// The times that are among `times` once so many `micros` are added. The two ends of time stay where they are.
+fn before_a_shift(times: &Stretches, micros: i64) -> Stretches {
+    let back = |time: i64| {
+        if [i64::MIN, i64::MAX].contains(&time) { time } else { time.saturating_sub(micros) }
+    };
+    times.ranges().iter().map(|it| back(it.start)..back(it.end)).collect()
 }
 
 pub(super) fn widened(times: &Stretches, [before, after]: [i64; 2]) -> Stretches {

@@ -26,15 +26,12 @@ use apiary_planner::optimizer::series_order::{Reach, bucket_of, copied_column};
 use apiary_table::series_copy::series_hashes;
 use arrow::array::{AsArray, RecordBatch};
 use arrow::datatypes::{DataType, Date32Type, TimeUnit, TimestampMicrosecondType};
-use datafusion::common::ScalarValue;
-use datafusion::logical_expr::Operator;
-use datafusion::physical_expr::expressions::{BinaryExpr, Literal};
 use datafusion::physical_plan::aggregates::AggregateExec;
 use datafusion::physical_plan::joins::HashJoinExec;
 use datafusion::physical_plan::projection::ProjectionExec;
 
 use super::Plan;
-use super::colocation::{common_width, source};
+use super::colocation::{common_width, shift_of, source};
 use super::counts::{Counter, Expr, days_of, main_times};
 use super::cut::is_shared;
 use super::mark::{Mark, Sharing};
@@ -83,7 +80,8 @@ impl Step {
 
 impl Times {
     fn bucket_of(self, key: i64) -> usize {
-        (key.saturating_sub(self.first) / self.width_micros).clamp(0, self.count as i64 - 1) as usize
+        (key.saturating_sub(self.first) / self.width_micros).clamp(0, self.count as i64 - 1)
+            as usize
     }
 
     /// Those that have the keys of these `times`.
@@ -116,9 +114,13 @@ impl Parcels {
 
     /// The bucket of each of `rows`.
     pub(super) fn sort(self, rows: &RecordBatch) -> Vec<usize> {
-        let first_of_share = |hash: u32| ((u64::from(hash) * self.shares() as u64) >> u32::BITS) as usize * self.stretches();
+        let first_of_share = |hash: u32| {
+            ((u64::from(hash) * self.shares() as u64) >> u32::BITS) as usize * self.stretches()
+        };
         let mut buckets = match self.series {
-            Some(column) => series_hashes(rows.column(column)).into_iter().map(first_of_share).collect(),
+            Some(column) => {
+                series_hashes(rows.column(column)).into_iter().map(first_of_share).collect()
+            }
             None => vec![0; rows.num_rows()],
         };
         // The large side has a time in every row, so one without can be anywhere.
@@ -128,7 +130,10 @@ impl Parcels {
                 Some(days) => days.unary(|day| i64::from(day).saturating_mul(DAY_MICROS)),
                 None => keys.as_primitive::<TimestampMicrosecondType>().clone(),
             };
-            buckets.iter_mut().zip(keys.values()).for_each(|(it, &key)| *it += times.bucket_of(key));
+            buckets
+                .iter_mut()
+                .zip(keys.values())
+                .for_each(|(it, &key)| *it += times.bucket_of(key));
         }
         buckets
     }
@@ -141,7 +146,9 @@ impl Parcels {
         let mut is_wanted = vec![false; self.buckets()];
         for (series, times) in tiles {
             let shares = is_wanted.chunks_mut(self.stretches()).enumerate();
-            for (_, stretches) in shares.filter(|(it, _)| Share::nth(*it, self.shares()).meets(*series)) {
+            for (_, stretches) in
+                shares.filter(|(it, _)| Share::nth(*it, self.shares()).meets(*series))
+            {
                 for times in times.ranges() {
                     stretches[self.times.map_or(0..1, |it| it.buckets_of(times))].fill(true);
                 }
@@ -155,7 +162,7 @@ impl Parcels {
 /// The inputs of a join.
 #[derive(Clone, Copy)]
 pub(super) struct Sides<'a> {
-    join: &'a Plan,
+    pub join: &'a Plan,
     /// The number of the one that it holds in memory.
     pub small: usize,
 }
@@ -181,7 +188,8 @@ impl<'a> Sides<'a> {
     /// Those of `join` as it stands, if it has keys.
     pub(super) fn of(join: &'a Plan) -> Option<Self> {
         let is_as_of = join.is::<AsOfJoinExec>();
-        (is_as_of || join.is::<HashJoinExec>()).then_some(Sides { join, small: usize::from(is_as_of) })
+        (is_as_of || join.is::<HashJoinExec>())
+            .then_some(Sides { join, small: usize::from(is_as_of) })
     }
 
     pub(super) fn swapped(self) -> Self {
@@ -209,7 +217,8 @@ impl<'a> Sides<'a> {
     pub(super) fn addresses(self, large: &'a Plan, sizes: &Sizes) -> Option<Addresses<'a>> {
         let (small, mut found) = (self.small_rows(), None::<Addresses>);
         for (ours, theirs) in self.keys() {
-            let (Some(column), Some(origin)) = (copied_column(ours, small), origin_of(theirs, large, Step::COPY))
+            let (Some(column), Some(origin)) =
+                (copied_column(ours, small), origin_of(theirs, large, Step::COPY))
             else {
                 continue;
             };
@@ -247,7 +256,8 @@ impl Addresses<'_> {
     /// The mark for a small side of so many `rows`, and how many rows of the scan to join at a time. `None` unless the
     /// scan has been marked as shared by time.
     pub(super) fn mark(&self, rows: f64, sizes: &Sizes) -> Option<(Mark, Parcels, u64)> {
-        let Some(Mark::Scan { number, sharing: Sharing::ByTime { by_series, .. } }) = self.origin.mark
+        let Some(Mark::Scan { number, sharing: Sharing::ByTime { by_series, .. } }) =
+            self.origin.mark
         else {
             return None;
         };
@@ -257,7 +267,13 @@ impl Addresses<'_> {
         let times = self.time.map(|(column, key)| {
             let Range { start, end } = main_times(scan);
             let buckets = end.saturating_sub(start) / count as i64 / key.bucket_micros + 1;
-            Times { column, first: key.least(start), width_micros: buckets * key.bucket_micros, count, key }
+            Times {
+                column,
+                first: key.least(start),
+                width_micros: buckets * key.bucket_micros,
+                count,
+                key,
+            }
         });
         if series.is_none() && times.is_none() {
             return None;
@@ -265,7 +281,8 @@ impl Addresses<'_> {
         // How many tiles want each row.
         let has_shares = by_series && series.is_none() && !tiles::is_in_one_share(scan);
         let sharing = if has_shares { Share::STORED as f64 } else { 1.0 };
-        let days = times.map_or(days_of(scan), |it| (it.width_micros as f64 / DAY_MICROS as f64).max(1.0));
+        let days =
+            times.map_or(days_of(scan), |it| (it.width_micros as f64 / DAY_MICROS as f64).max(1.0));
         let copies = (sharing * days).ceil().min(sizes.slots as f64) as u32;
         // Fewer hours of a tile need fewer rows only if those go by time.
         let scanned = effort_rows(scan.files()) as f64;
@@ -297,7 +314,10 @@ fn origin_in(rows: &Plan, column: usize, step: Step, mark: Option<Mark>) -> Opti
     }
     if let Some((mark, input)) = Mark::of(rows) {
         use Mark::{AllButBoundaries, AllButMargins, InTurn, Scan};
-        let is_own = matches!(mark, Scan { .. } | AllButBoundaries { .. } | AllButMargins { .. } | InTurn { .. });
+        let is_own = matches!(
+            mark,
+            Scan { .. } | AllButBoundaries { .. } | AllButMargins { .. } | InTurn { .. }
+        );
         return origin_in(input, column, step, Some(mark)).filter(|_| is_own);
     }
     if let Some(projection) = rows.downcast_ref::<ProjectionExec>() {
@@ -309,22 +329,4 @@ fn origin_in(rows: &Plan, column: usize, step: Step, mark: Option<Mark>) -> Opti
     }
     let (input, column) = source(rows, column)?;
     origin_in(rows.children()[input], column, step, None)
-}
-
-/// The time that `key` adds a fixed interval to, and the length of that.
-fn shift_of<'a>(key: &'a Expr, rows: &Plan) -> Option<(&'a Expr, i64)> {
-    let sum = key.downcast_ref::<BinaryExpr>()?;
-    let sign = match sum.op() {
-        Operator::Plus => 1,
-        Operator::Minus => -1,
-        _ => return None,
-    };
-    let (time, interval) = (sum.left(), sum.right());
-    matches!(time.data_type(&rows.schema()).ok()?, DataType::Timestamp(TimeUnit::Microsecond, _)).then_some(())?;
-    let ScalarValue::IntervalMonthDayNano(Some(it)) = interval.downcast_ref::<Literal>()?.value() else {
-        return None;
-    };
-    (it.months == 0 && it.nanoseconds % 1_000 == 0).then_some(())?;
-    let micros = i64::from(it.days).checked_mul(DAY_MICROS)?.checked_add(it.nanoseconds / 1_000)?;
-    Some((time, micros.checked_mul(sign)?))
 }

@@ -280,7 +280,11 @@ pub(super) struct Draft {
 }
 
 impl Draft {
-    pub(super) async fn new(planning: Planning, statement: Statement, sizes: &Sizes) -> Result<Self> {
+    pub(super) async fn new(
+        planning: Planning,
+        statement: Statement,
+        sizes: &Sizes,
+    ) -> Result<Self> {
         let query = match passes::statement_to_plan(&planning.state, statement).await? {
             LogicalPlan::Dml(insert) => Arc::unwrap_or_clone(insert.input),
             LogicalPlan::Explain(explain) => Arc::unwrap_or_clone(explain.plan),
@@ -291,7 +295,8 @@ impl Draft {
         let mut query = own.refine(own.state.optimize(&query)?).await?.plan;
         if let Some(rows) = sizes.low_memory_group_rows {
             let scanned = apiary_exec::scan::expected_rows(&own.physical(&query).await?);
-            query = low_memory::rewrite_for_tasks(&own.state, &query, rows, scanned)?.unwrap_or(query);
+            query =
+                low_memory::rewrite_for_tasks(&own.state, &query, rows, scanned)?.unwrap_or(query);
         }
         Ok(Draft { planning, query })
     }

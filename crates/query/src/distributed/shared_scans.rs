@@ -67,12 +67,15 @@ impl<'a> SharedScans<'a> {
     /// The tiles of those that are shared by time. All have the same, so that a join finds its matches.
     pub(super) fn tiling(&self, sizes: &Sizes) -> Option<Tiling> {
         let by_time = self.0.iter().filter_map(|&(sharing, scan)| match sharing {
-            Sharing::ByTime { by_series, reach } => Some((by_series, reach, scan)),
+            Sharing::ByTime { by_series, reach, shift_micros } => {
+                Some((by_series, reach, shift_micros == 0, scan))
+            }
             _ => None,
         });
         let by_series = by_time.clone().all(|(by_series, ..)| by_series);
-        let reaches = Vec::from_iter(by_time.clone().map(|(_, reach, _)| reach));
-        let (.., largest) = by_time.max_by_key(|(.., scan)| effort_rows(scan.files()))?;
+        let reaches = Vec::from_iter(by_time.clone().map(|(_, reach, ..)| reach));
+        let (.., largest) = by_time
+            .max_by_key(|&(.., is_in_place, scan)| (is_in_place, effort_rows(scan.files())))?;
         Some(Tiling::new(largest, by_series, &reaches, sizes))
     }
 

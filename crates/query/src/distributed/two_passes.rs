@@ -4,7 +4,7 @@
 //! value. Each tile is sent that, and the second pass then looks no further than its own tiles.
 
 use apiary_planner::optimizer::{
-    as_of_by_days, neighbours_last, ranks_by_counts, running_totals, window_totals,
+    as_of_by_days, flat_lines, neighbours_last, ranks_by_counts, running_totals, window_totals,
 };
 use datafusion::common::Result;
 use datafusion::execution::SessionState;
@@ -16,15 +16,20 @@ use super::sizes::Sizes;
 pub(super) fn rewrite(
     state: &SessionState,
     query: &LogicalPlan,
-    _sizes: &Sizes,
+    sizes: &Sizes,
 ) -> Result<Option<LogicalPlan>> {
+    // Its counts are carried from tile to tile in one pass, so they are not for the others to rewrite.
+    if let Some(islands) = flat_lines::rewrite(state, query, &sizes.repeating)? {
+        return Ok(Some(islands));
+    }
     let mut rewritten = neighbours_last::rewrite(query)?;
-    for rewrite in [
-        window_totals::rewrite_for_tasks,
-        running_totals::rewrite,
-        ranks_by_counts::rewrite,
-        as_of_by_days::rewrite,
-    ] {
+    let rewrites: [&dyn Fn(&SessionState, &LogicalPlan) -> _; _] = [
+        &window_totals::rewrite_for_tasks,
+        &running_totals::rewrite,
+        &|state, plan| ranks_by_counts::rewrite(state, plan, &sizes.repeating),
+        &as_of_by_days::rewrite,
+    ];
+    for rewrite in rewrites {
         rewritten = rewrite(state, rewritten.as_ref().unwrap_or(query))?.or(rewritten);
     }
     Ok(rewritten)

@@ -147,7 +147,11 @@ pub(super) fn sample(values: &Expr, input: &LogicalPlan) -> Option<(ScanFile, St
 }
 
 /// The size of the dictionary of `column`, if its values repeat.
-pub(super) async fn dictionary_bytes(reader: &Reader, file: &ScanFile, column: &str) -> Option<u64> {
+pub(super) async fn dictionary_bytes(
+    reader: &Reader,
+    file: &ScanFile,
+    column: &str,
+) -> Option<u64> {
     let footer = reader.footer(file).await?;
     let (leaf, _) = parquet_column(footer.parquet_schema(), footer.schema(), column)?;
     let row_group = footer.metadata().row_groups().iter().max_by_key(|it| it.num_rows())?;

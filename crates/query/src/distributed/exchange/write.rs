@@ -137,8 +137,9 @@ impl Writer {
             let bytes = state.frame_bytes.max(state.raw_bytes as usize / MOST_INLINE_COMPRESSION);
             // Every reader would fetch all the parcels with the descriptor.
             let are_parcels = shuffle.is_some_and(|it| matches!(it.sorting, Sorting::InParcels(_)));
-            let inline =
-                state.objects.is_empty() && !are_parcels && bytes < inline_bytes.min(self.sizes.inline_bytes);
+            let inline = state.objects.is_empty()
+                && !are_parcels
+                && bytes < inline_bytes.min(self.sizes.inline_bytes);
             self.close_object(&mut state, inline).await?;
         }
         state.await_upload().await?;

@@ -42,6 +42,7 @@ use self::carry::CarryExec;
 use self::labels::labelled;
 pub(super) use self::labels::{OpenGroups, labels_in};
 use self::shape::Shape;
+use super::counts::Counter;
 use super::mark::Mark;
 use super::sizes::Sizes;
 use super::tiles::{self, Tiling};
@@ -53,7 +54,7 @@ const SUBTRACTED_COUNT: usize = 2;
 pub(super) const OPEN_GROUPS: usize = 3;
 
 /// One task carries the count of every series in every stretch, and holds about 150 bytes for each.
-const MOST_CARRIED: u64 = 1_000_000;
+const MOST_CARRIED: f64 = 1e6;
 
 /// `plan` with [`Mark::Islands`] above each aggregate that finds some.
 pub(super) fn find(plan: &Plan) -> Result<Plan> {
@@ -102,11 +103,18 @@ impl<'a> Islands<'a> {
     /// What they need of the scan below, if the operators `above` them allow that much.
     pub(super) fn need(&self, above: Above, sizes: &Sizes) -> Above {
         let path = || std::iter::successors(Some(self.input()), |it| it.children().pop());
+        // A reading among the keys makes many series of each.
+        let finest = self.0.operators.iter().filter_map(|&operator| {
+            let keys = self.0.count_at(operator)?.1.boundaries.call().partition_by();
+            Counter::new(sizes).groups_by_readings(keys, operator.children()[0])
+        });
+        let finest = finest.reduce(f64::max);
         let carried = |scan: &ScanExec| {
             let series = scan.files().iter().filter_map(|it| Some(it.copy.as_ref()?.values)).max();
             let series = series.filter(|_| !scan.is_of_few_series()).unwrap_or(1);
+            let series = f64::from(series).max(finest.unwrap_or(0.0));
             let tiling = Tiling::new(scan, tiles::stored_column(scan).is_some(), &[], sizes);
-            u64::from(series) * tiling.starts().len() as u64
+            series * tiling.starts().len() as f64
         };
         let are_many =
             path().filter_map(|it| it.downcast_ref()).any(|it| carried(it) > MOST_CARRIED);

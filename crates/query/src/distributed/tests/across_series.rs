@@ -7,7 +7,7 @@ use rand_chacha::ChaCha8Rng;
 use super::copies::{rig_of, sizes};
 use super::halos::files;
 use super::layouts::check_with;
-use super::rig::{approach, speeds};
+use super::rig::{TWO_PASSES, approach, speeds};
 use super::series::plans_that_agree;
 use crate::distributed::choice::Approach;
 use crate::distributed::sizes::Sizes;
@@ -22,19 +22,25 @@ fn pick(rng: &mut ChaCha8Rng, choices: &[&str]) -> String {
 /// Sensor 103 has most of the rows.
 fn some_rows(rng: &mut ChaCha8Rng) -> String {
     let field = format!("field = {} AND id % 3 = 0", rng.random_range(0..9));
-    let series = pick(rng, &[
-        "sensor % 3 = 0 OR sensor IS NULL",
-        "sensor < 100 AND id % 2 = 0",
-        "id % 7 = 0",
-        "id % 5 = 0 AND ts BETWEEN '1970-01-01 23:58:00' AND '1970-01-03 00:20:00'",
-        &field,
-    ]);
+    let series = pick(
+        rng,
+        &[
+            "sensor % 3 = 0 OR sensor IS NULL",
+            "sensor < 100 AND id % 2 = 0",
+            "id % 7 = 0",
+            "id % 5 = 0 AND ts BETWEEN '1970-01-01 23:58:00' AND '1970-01-03 00:20:00'",
+            &field,
+        ],
+    );
     format!("(SELECT * FROM TABLE WHERE {series})")
 }
 
 fn ranking(rng: &mut ChaCha8Rng) -> String {
     let rows = some_rows(rng);
-    let keys = pick(rng, &["sensor", "sensor", "field, sensor", "field", "sensor, date_trunc('week', ts)", "0"]);
+    let keys = pick(
+        rng,
+        &["sensor", "sensor", "field, sensor", "field", "sensor, date_trunc('week', ts)", "0"],
+    );
     let value = pick(rng, &["x", "x % 3", FLOAT, FLOAT]);
     let way = pick(rng, &["", "DESC", "NULLS FIRST", "DESC NULLS LAST"]);
     let order = format!("PARTITION BY {keys} ORDER BY {value} {way}").replace("PARTITION BY 0", "");
@@ -49,25 +55,44 @@ fn ranking(rng: &mut ChaCha8Rng) -> String {
     };
     // Rows that tie may be numbered in any order, so the last has weights that are the same in all of those.
     let tied = format!("coalesce(({value} > 1)::int, 3) + 1");
-    pick(rng, &[
-        &of(format!("{peers} OVER ({order})"), "id % 101"),
-        &of(format!("{peers} OVER ({order}) + 2 * rank() OVER ({order})"), "id % 101"),
-        &of(format!("{place} OVER ({order}, {by_time}, id)"), "id % 101"),
-        &of(format!("{place} OVER ({order})"), &tied),
-    ])
+    pick(
+        rng,
+        &[
+            &of(format!("{peers} OVER ({order})"), "id % 101"),
+            &of(format!("{peers} OVER ({order}) + 2 * rank() OVER ({order})"), "id % 101"),
+            &of(format!("{place} OVER ({order}, {by_time}, id)"), "id % 101"),
+            &of(format!("{place} OVER ({order})"), &tied),
+        ],
+    )
 }
 
 fn join(rng: &mut ChaCha8Rng) -> String {
     let (rows, others) = (some_rows(rng), some_rows(rng));
-    let bucket = pick(rng, &["date_trunc('hour', ts)", "date_bin('20 minutes', ts)", "ts::date", "date_trunc('day', ts)"]);
+    let bucket = pick(
+        rng,
+        &[
+            "date_trunc('hour', ts)",
+            "date_bin('20 minutes', ts)",
+            "ts::date",
+            "date_trunc('day', ts)",
+        ],
+    );
     let shift = pick(rng, &["", "", " - INTERVAL '1 day'", " + INTERVAL '3 hours'"]);
     let key = pick(rng, &["field", "sensor", "sensor"]);
-    let totals = format!("(SELECT {key} AS key, {bucket} AS t, sum(x) AS total FROM {others} GROUP BY 1, 2)");
+    let totals = format!(
+        "(SELECT {key} AS key, {bucket} AS t, sum(x) AS total FROM {others} GROUP BY 1, 2)"
+    );
     let equals = pick(rng, &["=", "=", "IS NOT DISTINCT FROM"]);
     let on = format!("(key {equals} {key}) AND t = {bucket}{shift}");
     let w = "PARTITION BY sensor ORDER BY ts";
-    let call = pick(rng, &[&format!("lag(x) OVER ({w}, id)"), &format!("sum(x) OVER ({w} RANGE '300 s' PRECEDING)")]);
-    let rows = pick(rng, &[&rows, &rows, &format!("(SELECT field, sensor, ts, id, {call} AS x FROM {rows})")]);
+    let call = pick(
+        rng,
+        &[&format!("lag(x) OVER ({w}, id)"), &format!("sum(x) OVER ({w} RANGE '300 s' PRECEDING)")],
+    );
+    let rows = pick(
+        rng,
+        &[&rows, &rows, &format!("(SELECT field, sensor, ts, id, {call} AS x FROM {rows})")],
+    );
     let joined = format!("{rows} {} JOIN {totals} ON {on}", pick(rng, &["", "LEFT"]));
     // No two of these have one time, so each row has one match.
     let sparse = format!(
@@ -80,22 +105,53 @@ fn join(rng: &mut ChaCha8Rng) -> String {
         pick(rng, &["a.field = b.field AND", "a.field + 99 = b.sensor AND", ""]),
         pick(rng, &[">=", ">", "<=", "<"]),
     );
-    let as_of = format!("SELECT count(*), count(b.id), sum(a.id % 101 * b.id), sum(a.x) FROM {as_of}");
-    pick(rng, &[
-        &format!("SELECT count(*), sum(id % 101 * total), sum(x) FROM {joined}"),
-        &format!("SELECT field, count(*), sum(id % 101 * total), sum(x) FROM {joined} GROUP BY 1"),
-        &format!("SELECT sum(id % 101 * it) FROM (SELECT id, {} AS it FROM {joined})", call.replace("(x)", "(total)")),
-        &format!("SELECT count(*), sum(id) FROM {rows} WHERE EXISTS (SELECT 1 FROM {totals} WHERE key = {key} AND t = {bucket})"),
-        &format!("SELECT count(*), sum(id) FROM {rows} WHERE NOT EXISTS (SELECT 1 FROM {totals} WHERE key = {key} AND t = {bucket})"),
-        &as_of,
-        &as_of,
-    ])
+    let as_of =
+        format!("SELECT count(*), count(b.id), sum(a.id % 101 * b.id), sum(a.x) FROM {as_of}");
+    let (kind, lapse) = (
+        pick(rng, &["", "LEFT", "FULL"]),
+        pick(rng, &["- INTERVAL '1 day'", "+ INTERVAL '40 s'", "- INTERVAL '2 hours'"]),
+    );
+    let pairs = |a: &str, b: &str| {
+        format!(
+            "SELECT count(*), sum(a.x * b.x), sum(a.x), sum(b.x) FROM {a} a {kind} JOIN {b} b
+               ON a.sensor = b.sensor AND b.ts = a.ts {lapse}"
+        )
+    };
+    let in_buckets = |rows: &str| {
+        format!(
+            "(SELECT sensor, date_trunc('hour', ts) AS ts, sum(x) AS x FROM {rows} GROUP BY 1, 2)"
+        )
+    };
+    pick(
+        rng,
+        &[
+            &format!("SELECT count(*), sum(id % 101 * total), sum(x) FROM {joined}"),
+            &format!(
+                "SELECT field, count(*), sum(id % 101 * total), sum(x) FROM {joined} GROUP BY 1"
+            ),
+            &format!(
+                "SELECT sum(id % 101 * it) FROM (SELECT id, {} AS it FROM {joined})",
+                call.replace("(x)", "(total)")
+            ),
+            &format!(
+                "SELECT count(*), sum(id) FROM {rows} WHERE EXISTS (SELECT 1 FROM {totals} WHERE key = {key} AND t = {bucket})"
+            ),
+            &format!(
+                "SELECT count(*), sum(id) FROM {rows} WHERE NOT EXISTS (SELECT 1 FROM {totals} WHERE key = {key} AND t = {bucket})"
+            ),
+            &as_of,
+            &as_of,
+            &pairs(&rows, &others),
+            &pairs(&in_buckets(&rows), &in_buckets(&others)),
+        ],
+    )
 }
 
 /// Sums of whole floats are exact, but are not known to be.
 fn read_twice(rng: &mut ChaCha8Rng) -> String {
     let (rows, key) = (some_rows(rng), pick(rng, &["sensor", "sensor", "field"]));
-    let rows = pick(rng, &[&rows, &rows, &format!("{rows} WHERE x > (SELECT min(x) + 9 FROM TABLE)")]);
+    let rows =
+        pick(rng, &[&rows, &rows, &format!("{rows} WHERE x > (SELECT min(x) + 9 FROM TABLE)")]);
     let unit = pick(rng, &["minute", "hour"]);
     let m = pick(rng, &[
         &format!("SELECT {key} AS k, date_trunc('{unit}', ts) AS t, sum(x::double) AS x FROM {rows} GROUP BY 1, 2"),
@@ -105,7 +161,11 @@ fn read_twice(rng: &mut ChaCha8Rng) -> String {
         ),
     ]);
     let kind = pick(rng, &["", "LEFT", "FULL"]);
-    let pairs = |on: &str| format!("SELECT count(*), sum(a.x), sum(b.x), sum(a.x * b.x) FROM m a {kind} JOIN m b ON {on}");
+    let pairs = |on: &str| {
+        format!(
+            "SELECT count(*), sum(a.x), sum(b.x), sum(a.x * b.x) FROM m a {kind} JOIN m b ON {on}"
+        )
+    };
     let readers = pick(rng, &[
         &pairs("a.k = b.k AND b.t = a.t - INTERVAL '1 day'"),
         &pairs("a.k = b.k + 1 AND b.t = a.t"),
@@ -123,7 +183,12 @@ fn read_twice(rng: &mut ChaCha8Rng) -> String {
 
 /// Most seeds take two passes and send parcels.
 fn vary(seed: u64, sizes: Sizes) -> Sizes {
-    let usual = Approach { reads_twice: true, sends_parcels: true, shuffles_widely: seed % 3 == 0 };
+    let usual = Approach {
+        reads_twice: true,
+        sends_parcels: seed % 5 > 0,
+        shifts_tiles: true,
+        shuffles_widely: seed % 3 == 0,
+    };
     let approach = if seed % 4 == 0 { approach(seed / 4) } else { Some(usual) };
     Sizes { approach, task_bytes: 1..if seed % 3 == 0 { 1 << 10 } else { 1 << 30 }, ..sizes }
 }
@@ -137,7 +202,8 @@ async fn generated_rankings_agree() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
 async fn generated_joins_across_series_agree() {
     let plans = check_with(files(), join, vary).await;
-    assert!(plans.iter().filter(|it| it.contains("Parcels of")).count() * 4 >= plans.len());
+    assert!(plans.iter().filter(|it| it.contains("Parcels of")).count() * 5 >= plans.len());
+    assert!(plans.iter().any(|it| it.contains("shifted by")));
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
@@ -146,26 +212,39 @@ async fn generated_queries_that_read_rows_twice_agree() {
     assert!(plans.iter().all(|it| it.contains("Read twice")));
 }
 
-/// No two runs of this `WITH` have the same rows.
+/// The last digits of these sums differ from run to run.
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
 async fn all_readers_see_the_same_rows_whichever_stages_the_answering_node_has_heard_of() {
     let rig = rig_of(files()).await;
-    let sql = "WITH m AS (SELECT sensor, sum(x) + random() AS x FROM t GROUP BY 1)
-        SELECT count(DISTINCT x) FROM
-          (SELECT min(x) AS x FROM m UNION ALL SELECT min(m.x) FROM m JOIN t ON t.x >= 0 AND m.sensor IS NOT DISTINCT FROM t.sensor
-           UNION ALL SELECT min(a.x) FROM m a JOIN m b ON a.x = b.x)";
+    let sql = "WITH m AS (SELECT field, sum(1e9 / (id + 1) + x / 7e0) AS x FROM t GROUP BY 1)
+        SELECT count(*), count(DISTINCT x) FROM (SELECT x FROM m UNION ALL SELECT x FROM m
+          UNION ALL SELECT min(m.x) FROM m JOIN t ON m.field IS NOT DISTINCT FROM t.field GROUP BY t.field)";
     for finish_bytes in [0, 1 << 30] {
-        let sizes = Sizes { speeds: speeds(finish_bytes, true), broadcast_bytes: 1 << 20, ..sizes(0) };
+        let sizes =
+            Sizes { speeds: speeds(finish_bytes, true), broadcast_bytes: 1 << 20, ..sizes(0) };
         let plan = rig.plan(sql, sizes).await.unwrap();
-        let outputs = rig.run(&plan).await.unwrap();
-        assert_eq!(rig.answer(&plan, &outputs).await.unwrap(), [["1"]]);
-        for stage in outputs.keys() {
-            let mut heard = outputs.clone();
-            heard.remove(stage);
-            if plan.can_answer(&heard) {
-                assert_eq!(rig.answer(&plan, &heard).await.unwrap(), [["1"]], "without {stage}");
-            }
-        }
+        let mut outputs = rig.run(&plan).await.unwrap();
+        assert_eq!(rig.answer(&plan, &outputs).await.unwrap(), [["30", "10"]]);
+        outputs.retain(|&stage, _| !plan.stages()[stage].is_held);
+        assert!(!plan.can_answer(&outputs), "it would work them out a second time");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn runs_of_one_reading_are_found_on_the_tiles() {
+    let mut rig = rig_of(files()).await;
+    let sizes = Sizes { approach: TWO_PASSES, repeating: [("y".to_owned(), 5)].into(), ..sizes(0) };
+    for (number, order) in [("dense_rank()", "ts"), ("row_number()", "ts, id")] {
+        let sql = format!(
+            "SELECT sensor, count(*), max(n), sum(least) FROM (SELECT sensor, count(*) AS n, min(id) AS least FROM
+               (SELECT *, {number} OVER (PARTITION BY sensor ORDER BY {order})
+                  - {number} OVER (PARTITION BY sensor, y ORDER BY {order}) AS run FROM
+                 (SELECT sensor, ts, id, {} AS y FROM t WHERE sensor < 101 OR sensor IS NULL))
+             GROUP BY sensor, y, run) GROUP BY 1",
+            FLOAT.replace("x % 50", "x / 250")
+        );
+        let text = &plans_that_agree(&mut rig, &sql, std::slice::from_ref(&sizes)).await[0];
+        assert!(text.contains("CarryExec"), "{text}");
     }
 }
 
@@ -176,5 +255,9 @@ async fn readers_that_share_a_key_need_no_shuffle_of_their_own() {
         SELECT sum(a.x * b.x % 7) FROM m a JOIN m b ON b.sensor = a.sensor AND b.t = a.t - INTERVAL '1 day'";
     let sizes = Sizes { speeds: speeds(0, false), direct_tasks: 8, ..sizes(0) };
     let text = &plans_that_agree(&mut rig, sql, &[sizes]).await[0];
-    assert_eq!([text.matches("Shuffle of stage 0").count(), text.matches("Shuffle of").count()], [2, 2], "{text}");
+    assert_eq!(
+        [text.matches("Shuffle of stage 0").count(), text.matches("Shuffle of").count()],
+        [2, 2],
+        "{text}"
+    );
 }

@@ -51,7 +51,7 @@ pub(super) fn random_sizes(seed: u64) -> Sizes {
         away: Vec::new(),
         share_rows: 1,
         approach: approach(seed),
-        repeating: Default::default(),
+        repeating: ["k", "g", "v", "x"].map(|name| (name.to_owned(), 9)).into(),
         homes: (0..seed % 5).map(|node| Home { cache: node / 2, ..Home::numbered(node) }).collect(),
         task_rows: pick(&[1, 1, 5_000])..u64::MAX,
         piece_rows: pick(&[1, 300, u64::MAX]),

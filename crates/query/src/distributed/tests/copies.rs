@@ -218,6 +218,8 @@ async fn totals_are_sent_to_the_tiles_that_need_them() {
         window(["row_number()", &format!("last_value({rare}) IGNORE NULLS")], "ts, id"),
         window([&format!("max({rare} % 50)"), "min(x::double)"], "ts"),
         window(["lag(sensor)", "sum(x)"], "ts"),
+        window([&format!("(64 * avg({rare}::double)"), "(64 * avg(x::double)"], "ts")
+            .replace("ts) AS", "ts))::bigint AS"),
         above_mean("sensor", "LEFT"),
         within(&format!("sensor, {local_day} ORDER BY ts")),
         within("sensor, date_trunc('week', ts) ORDER BY ts"),
@@ -271,7 +273,12 @@ async fn more_kinds_of_scan_shuffle_no_rows() {
     let small = readings(9, 0..1, 100).project(&[1, 4]).unwrap();
     rig.options.clear();
     rig.add("small", small.schema(), [small]).await;
-    let sizes = [Sizes { approach: TWO_PASSES, broadcast_bytes: 1 << 15, speeds: speeds(0, false), ..sizes(1) }];
+    let sizes = [Sizes {
+        approach: TWO_PASSES,
+        broadcast_bytes: 1 << 15,
+        speeds: speeds(0, false),
+        ..sizes(1)
+    }];
     let (w, rows) = ("PARTITION BY sensor ORDER BY ts", "(SELECT * FROM t WHERE id % 5 < 2)");
     let hours = format!(
         "(SELECT sensor, date_trunc('hour', ts) AS ts, sum(x) AS x FROM {rows} GROUP BY 1, 2)"
@@ -304,7 +311,7 @@ async fn more_kinds_of_scan_shuffle_no_rows() {
         ),
         (
             format!(
-                "(SELECT id * rank() OVER (PARTITION BY sensor ORDER BY x) AS x FROM {fields})"
+                "(SELECT id * rank() OVER (PARTITION BY sensor ORDER BY x * id) AS x FROM {fields})"
             ),
             BY_SERIES,
         ),

@@ -33,8 +33,18 @@ async fn tables() -> Rig {
     let (mut rig, rows) = (Rig::new(), FILE_ROWS);
     rig.is_refined = true;
     for small in [
-        ("fields", vec![("field", numbers(100, 100)), ("shed", numbers(40, 100)), ("crop", names("crop", 8, 100))]),
-        ("sensors", vec![("sensor", names("sensor", 2_500, 2_500)), ("depth_cm", numbers(3, 2_500))]),
+        (
+            "fields",
+            vec![
+                ("field", numbers(100, 100)),
+                ("shed", numbers(40, 100)),
+                ("crop", names("crop", 8, 100)),
+            ],
+        ),
+        (
+            "sensors",
+            vec![("sensor", names("sensor", 2_500, 2_500)), ("depth_cm", numbers(3, 2_500))],
+        ),
         ("devices", vec![("device", names("weather", 200, 200)), ("shed", numbers(40, 200))]),
     ] {
         let rows = batch(small.1);
@@ -52,15 +62,22 @@ async fn tables() -> Rig {
     readings.extend(measures.map(|name| (name, floats.clone() as ArrayRef)));
     let metrics = vec![
         ("device", names("weather", 200, rows)),
-        ("metric", names("metric", 3, rows)),
+        (
+            "metric",
+            Arc::new(StringArray::from_iter_values(
+                ["flow_lpm", "wind_ms"].iter().cycle().take(rows as usize),
+            )),
+        ),
         ("ts", ts),
         ("value", floats),
     ];
     for (name, series, columns, a_second) in
         [("readings", "field,sensor", readings, 2_500), ("metrics", "device,metric", metrics, 600)]
     {
-        rig.options = [("time_column", "ts"), ("series", series)].map(|(k, v)| (k.into(), v.into())).into();
-        let (rows, bytes) = (FILE_SECONDS * a_second, columns.len() as i64 * 7 * FILE_SECONDS * a_second / 10);
+        rig.options =
+            [("time_column", "ts"), ("series", series)].map(|(k, v)| (k.into(), v.into())).into();
+        let (rows, bytes) =
+            (FILE_SECONDS * a_second, columns.len() as i64 * 7 * FILE_SECONDS * a_second / 10);
         rig.add_with_copies(name, &[batch(columns)], &[]).await;
         repeat_entries(&mut rig, name, (FILES, FILE_SECONDS, rows), 1, |file, copy| {
             file["size"] = (bytes * 5 / 2).into();
@@ -77,23 +94,54 @@ async fn tables() -> Rig {
 async fn each_scan_has_the_estimate_that_is_pinned() {
     let rig = tables().await;
     let repeating = [("moisture", 500), ("soil_temp", 300), ("air_temp", 400)];
-    let sizes = Sizes { repeating: repeating.map(|(name, values)| (name.into(), values)).into(), ..farm(1) };
+    let sizes = Sizes {
+        repeating: repeating.map(|(name, values)| (name.into(), values)).into(),
+        ..farm(1)
+    };
     let mut changed = Vec::new();
     for scan in SCANS.split("-- question: ").skip(1) {
-        let [name, days, seconds, _, sql] = Vec::from_iter(scan.trim().lines())[..] else { panic!("{scan}") };
-        let [days, pinned] = [days, seconds].map(|it| it.rsplit(' ').next().unwrap().parse::<i64>().unwrap());
-        let ago = |days| DateTime::from_timestamp(FILES * FILE_SECONDS - days * 86_400, 0).unwrap().naive_utc();
-        let sql = sql.replace("{from}", &ago(days).to_string()).replace("{to}", &ago(0).to_string());
+        let [name, days, seconds, _, sql] = Vec::from_iter(scan.trim().lines())[..] else {
+            panic!("{scan}")
+        };
+        let [days, pinned] =
+            [days, seconds].map(|it| it.rsplit(' ').next().unwrap().parse::<i64>().unwrap());
+        let ago = |days| {
+            DateTime::from_timestamp(FILES * FILE_SECONDS - days * 86_400, 0).unwrap().naive_utc()
+        };
+        let sql =
+            sql.replace("{from}", &ago(days).to_string()).replace("{to}", &ago(0).to_string());
         let began = std::time::Instant::now();
-        let plan = match rig.plan(&sql, sizes.clone()).await { Ok(it) => it, Err(e) => { println!("-- {name} FAILED {e}"); continue } };
+        let plan = match rig.plan(&sql, sizes.clone()).await {
+            Ok(it) => it,
+            Err(e) => {
+                println!("-- {name} FAILED {e}");
+                continue;
+            }
+        };
         let took = began.elapsed();
         let text = plan.explain(&rig.context()).await.unwrap();
         println!("-- {name} {:?} {took:?}\n{text}", plan.sizes.approach);
         if std::env::var("BEFORE").is_ok() {
-            let plain = rig.plan(&sql, Sizes { approach: Some(Default::default()), ..sizes.clone() }).await.unwrap();
-            println!("plain {}", plain.explain(&rig.context()).await.unwrap().split_once("Estimate: ").unwrap().1.lines().next().unwrap());
+            let plain = rig
+                .plan(&sql, Sizes { approach: Some(Default::default()), ..sizes.clone() })
+                .await
+                .unwrap();
+            println!(
+                "plain {}",
+                plain
+                    .explain(&rig.context())
+                    .await
+                    .unwrap()
+                    .split_once("Estimate: ")
+                    .unwrap()
+                    .1
+                    .lines()
+                    .next()
+                    .unwrap()
+            );
         }
-        let seconds: f64 = text.split_once("Estimate: ").unwrap().1.split(' ').next().unwrap().parse().unwrap();
+        let seconds: f64 =
+            text.split_once("Estimate: ").unwrap().1.split(' ').next().unwrap().parse().unwrap();
         if (seconds - pinned as f64).abs() > 1.0 + seconds / 10.0 {
             changed.push(format!("{name}: {seconds} s, and not {pinned}"));
         }

@@ -179,8 +179,10 @@ pub(super) async fn check_with(
             approach: [true, false].choose(rng).map(|&reads_twice| Approach {
                 reads_twice,
                 sends_parcels: seed % 3 > 0,
+                shifts_tiles: false,
                 shuffles_widely: seed % 7 == 0,
             }),
+            repeating: [("x".to_owned(), 997)].into(),
             broadcast_bytes: *[0, 1 << 16].choose(rng).unwrap(),
             ..sizes(rng.random_range(0..4))
         };

@@ -54,20 +54,34 @@ pub(super) fn forced() -> Sizes {
     Sizes::of(&Spread { nodes: 3, threads: 2, force: true }).among(homes)
 }
 
-pub(super) const TWO_PASSES: Option<Approach> =
-    Some(Approach { reads_twice: true, sends_parcels: false, shuffles_widely: false });
+pub(super) const TWO_PASSES: Option<Approach> = Some(Approach {
+    reads_twice: true,
+    sends_parcels: false,
+    shifts_tiles: false,
+    shuffles_widely: false,
+});
 
 /// With these the node that answers takes over stages of less than `finish_bytes`. Buckets of time are grouped on the
 /// tiles unless it `shuffles_groups`.
 pub(super) fn speeds(finish_bytes: u64, shuffles_groups: bool) -> Speeds {
     let stage_seconds = Speeds::FARM.seconds_on_one_node(finish_bytes as f64);
-    Speeds { stage_seconds, up_bytes: if shuffles_groups { f64::INFINITY } else { 1e-3 }, ..Speeds::FARM }
+    Speeds {
+        stage_seconds,
+        up_bytes: if shuffles_groups { f64::INFINITY } else { 1e-3 },
+        ..Speeds::FARM
+    }
 }
 
 /// Any approach, or the quickest.
 pub(super) fn approach(number: u64) -> Option<Approach> {
-    let [reads_twice, sends_parcels, shuffles_widely] = [1, 2, 4].map(|bit| (number % 11) & bit > 0);
-    (number % 11 < 8).then_some(Approach { reads_twice, sends_parcels, shuffles_widely })
+    let [reads_twice, sends_parcels, shuffles_widely] =
+        [1, 2, 4].map(|bit| (number % 11) & bit > 0);
+    (number % 11 < 8).then_some(Approach {
+        reads_twice,
+        sends_parcels,
+        shifts_tiles: number.is_multiple_of(2),
+        shuffles_widely,
+    })
 }
 
 impl Rig {
@@ -211,7 +225,10 @@ impl Rig {
 
     /// The plan as DataFusion makes it, with no marks.
     pub(super) async fn uncut(&self, sql: &str, sizes: &Sizes) -> Result<Plan> {
-        Draft::new(self.planning(), parse(sql, &Default::default())?, sizes).await?.plan(sizes).await
+        Draft::new(self.planning(), parse(sql, &Default::default())?, sizes)
+            .await?
+            .plan(sizes)
+            .await
     }
 
     /// The rows of `sql` without any task.

@@ -57,7 +57,11 @@ pub(super) async fn rig() -> Rig {
 /// With the boundaries mended by tasks, by the node that answers, and beside relays.
 pub(super) fn all_sizes() -> [Sizes; 3] {
     let sizes = || Sizes { piece_rows: 300, ..forced() };
-    [sizes(), Sizes { speeds: speeds(1 << 30, true), ..sizes() }, Sizes { direct_tasks: 2, ..sizes() }]
+    [
+        sizes(),
+        Sizes { speeds: speeds(1 << 30, true), ..sizes() },
+        Sizes { direct_tasks: 2, ..sizes() },
+    ]
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
