@@ -46,7 +46,9 @@ fn by_integers(aggregate: &Aggregate, repeating: &Repeating) -> Result<Option<Lo
     }
     let mut columns = group_expr.iter().filter_map(Expr::try_as_col);
     let found = columns.find_map(|column| window_by(input, column.clone()));
-    let Some((node, window, key)) = found.filter(|(.., key)| repeats(key, repeating)) else {
+    let Some((node, window, key)) =
+        found.filter(|(_, window, key)| repeats(key, &window.input, repeating))
+    else {
         return Ok(None);
     };
     let widen =

@@ -126,7 +126,11 @@ fn by_counts(
     });
     let Some(calls) = calls.collect::<Option<Vec<_>>>() else { return Ok(None) };
     let Some((first, series, order)) = calls.first() else { return Ok(None) };
-    let Some((value, tie_breaks)) = order.split_first() else { return Ok(None) };
+    let is_reading = |key: &&Sort| {
+        repeats(&key.expr, &input, repeating)
+            && key.expr.get_type(input.schema()).is_ok_and(|it| it.is_numeric())
+    };
+    let (values, tie_breaks) = order.split_at(order.iter().take_while(is_reading).count());
     let is_alike = |(ranking, keys, by): &(Ranking, _, _)| {
         (ranking.parts_ties(), keys, by) == (first.parts_ties(), series, order)
     };
@@ -134,8 +138,7 @@ fn by_counts(
     if !calls.iter().all(is_alike)
         || !series.iter().all(|key| key.get_type(input.schema()).is_ok_and(is_exact))
         || series.iter().chain(order.iter().map(|it| &it.expr)).any(Expr::is_volatile)
-        || !value.expr.get_type(input.schema())?.is_numeric()
-        || !repeats(&value.expr, repeating)
+        || values.is_empty()
         || origins(&input, Vec::new())?.is_none()
         || !first.parts_ties() && !tie_breaks.is_empty()
     {
@@ -144,7 +147,8 @@ fn by_counts(
 
     // The number of input columns tells this window's names from those of one below it.
     let name = |what: &str, index: usize| format!("__ranks_{}_{what}_{index}", columns.len());
-    let mut cells = vec![Sort { expr: as_integer(value.expr.clone(), input.schema())?, ..*value }];
+    let cell = |by: &Sort| Ok(Sort { expr: as_integer(by.expr.clone(), input.schema())?, ..*by });
+    let mut cells = values.iter().map(cell).collect::<Result<Vec<_>>>()?;
     let mut by_time = tie_breaks.to_vec();
     if first.parts_ties() {
         if by_time.is_empty() {

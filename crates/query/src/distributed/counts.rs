@@ -15,7 +15,8 @@ use apiary_planner::optimizer::series_order::copied_column;
 use apiary_planner::optimizer::top_rows::TopRowsExec;
 use arrow::datatypes::DataType;
 use datafusion::common::JoinType;
-use datafusion::physical_expr::expressions::Literal;
+use datafusion::logical_expr::Operator;
+use datafusion::physical_expr::expressions::{BinaryExpr, Literal};
 use datafusion::physical_expr::utils::collect_columns;
 use datafusion::physical_expr::{PhysicalExpr, ScalarFunctionExpr};
 use datafusion::physical_plan::aggregates::{AggregateExec, AggregateMode};
@@ -41,6 +42,9 @@ const AMONG_THE_TOP: f64 = 1_000.0;
 
 /// How many values a label is guessed to have, such as a status or what a `CASE` gives.
 const LABELS: f64 = 10.0;
+
+/// A difference of two floats comes out in about so many ways that would be one in decimals.
+const ROUNDINGS: f64 = 4.0;
 
 /// A table of no more rows than this describes series, as one of fields or of sensors does.
 const SMALL_TABLE_ROWS: u64 = 100_000;
@@ -123,7 +127,9 @@ impl<'a> Counter<'a> {
 
     /// And in the bucket.
     pub(super) fn packed_bytes(&self, plan: &Plan) -> f64 {
-        self.rows(plan) * packed_row_bytes(&plan.schema())
+        let scanned = largest_scan(plan).map_or(0, |scan| scan.rows_of_named_series());
+        let are_readings = 2.0 * self.rows(plan) > scanned as f64;
+        self.rows(plan) * packed_row_bytes(&plan.schema(), are_readings)
     }
 
     fn count_rows(&self, plan: &Plan) -> f64 {
@@ -219,7 +225,15 @@ impl<'a> Counter<'a> {
             [] if !key.is_volatile_node() => readings(1.0),
             [_] if let Some(count) = values_of_a_part(key) => readings(count),
             [column] => self.values_in(plan, column.index(), width_of(key).max(bucket_micros)),
-            _ => None,
+            [] => None,
+            columns => {
+                let counts = columns.iter().map(|it| self.values_in(plan, it.index(), None));
+                let counts =
+                    counts.map(|it| it.filter(|it| it.kind == Kind::Readings).map(|it| it.count));
+                let counts = counts.collect::<Option<Vec<_>>>()?;
+                let (all, sum) = (counts.iter().product::<f64>(), counts.iter().sum::<f64>());
+                readings(if only_adds(key) { all.min(ROUNDINGS * sum) } else { all })
+            }
         }
     }
 
@@ -279,6 +293,15 @@ impl<'a> Counter<'a> {
         };
         Some(Values { count: count.max(1.0), kind })
     }
+}
+
+/// Whether `key` does no more than add and subtract. Rounded readings then give numbers that are rounded alike.
+fn only_adds(key: &Expr) -> bool {
+    const FUNCTIONS: [&str; 5] = ["abs", "as_integer", "checked_add", "checked_sub", "one_nan"];
+    let adds = |it: &BinaryExpr| matches!(it.op(), Operator::Plus | Operator::Minus);
+    key.downcast_ref().is_none_or(adds)
+        && key.downcast_ref::<ScalarFunctionExpr>().is_none_or(|it| FUNCTIONS.contains(&it.name()))
+        && key.children().into_iter().all(only_adds)
 }
 
 /// The function that `key` calls, and the unit of time that is its first argument.

@@ -59,6 +59,9 @@ struct Times {
     first: i64,
     width_micros: i64,
     count: usize,
+    /// The small side's key is that column in buckets of this width.
+    own_micros: i64,
+    /// The large side's follows so from its time.
     key: Step,
 }
 
@@ -87,6 +90,8 @@ impl Times {
     /// Those that have the keys of these `times`.
     fn buckets_of(self, times: &Range<i64>) -> Range<usize> {
         let greatest = times.end.saturating_sub(1).saturating_add(self.key.shift_micros);
+        let rest = self.own_micros - 1 - greatest.rem_euclid(self.own_micros);
+        let greatest = greatest.saturating_add(rest);
         self.bucket_of(self.key.least(times.start))..self.bucket_of(greatest) + 1
     }
 }
@@ -171,7 +176,7 @@ pub(super) struct Sides<'a> {
 pub(super) struct Addresses<'a> {
     origin: Origin<'a>,
     series: Option<usize>,
-    time: Option<(usize, Step)>,
+    time: Option<((usize, i64), Step)>,
 }
 
 /// The column of a scan that a key comes from.
@@ -217,15 +222,16 @@ impl<'a> Sides<'a> {
     pub(super) fn addresses(self, large: &'a Plan, sizes: &Sizes) -> Option<Addresses<'a>> {
         let (small, mut found) = (self.small_rows(), None::<Addresses>);
         for (ours, theirs) in self.keys() {
-            let (Some(column), Some(origin)) =
-                (copied_column(ours, small), origin_of(theirs, large, Step::COPY))
+            let own = copied_column(ours, small).map(|it| (it, 1)).or_else(|| bucket_of(ours));
+            let (Some((column, own_micros)), Some(origin)) =
+                (own, origin_of(theirs, large, Step::COPY))
             else {
                 continue;
             };
             let stored = origin.scan.columns().field(origin.column).data_type();
             let own = small.schema().field(column).data_type().clone();
             let is_series = tiles::stored_column(origin.scan) == Some(origin.column)
-                && origin.step == Step::COPY
+                && (origin.step, own_micros) == (Step::COPY, 1)
                 && (own == *stored || own.is_string() && stored.is_string());
             let is_time = origin.scan.is_time_of_every_row(origin.column)
                 && matches!(own, DataType::Date32 | DataType::Timestamp(TimeUnit::Microsecond, _));
@@ -235,7 +241,7 @@ impl<'a> Sides<'a> {
             let found = found.get_or_insert(Addresses { origin, series: None, time: None });
             match std::ptr::eq(found.origin.scan, origin.scan) {
                 true if is_series => found.series = Some(column),
-                true => found.time = Some((column, origin.step)),
+                true => found.time = Some(((column, own_micros), origin.step)),
                 false => {}
             }
         }
@@ -264,7 +270,7 @@ impl Addresses<'_> {
         let (scan, series) = (self.origin.scan, self.series.filter(|_| by_series));
         let shares = series.map_or(1, |_| Share::STORED);
         let count = ((rows / BUCKET_ROWS) as usize / shares).clamp(8, MOST_BUCKETS / shares);
-        let times = self.time.map(|(column, key)| {
+        let times = self.time.map(|((column, own_micros), key)| {
             let Range { start, end } = main_times(scan);
             let buckets = end.saturating_sub(start) / count as i64 / key.bucket_micros + 1;
             Times {
@@ -272,6 +278,7 @@ impl Addresses<'_> {
                 first: key.least(start),
                 width_micros: buckets * key.bucket_micros,
                 count,
+                own_micros,
                 key,
             }
         });

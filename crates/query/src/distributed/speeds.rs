@@ -45,11 +45,14 @@ impl Speeds {
     }
 }
 
-/// About what a row of `schema` takes on its way from one stage to the next.
-pub(super) fn packed_row_bytes(schema: &Schema) -> f64 {
+/// About what a row of `schema` takes on its way from one stage to the next. Rows that `are_readings` as they were
+/// stored pack far better than totals do.
+pub(super) fn packed_row_bytes(schema: &Schema, are_readings: bool) -> f64 {
     let bytes = |column: &DataType| match column {
         _ if column.is_nested() => 32.0,
+        _ if column.is_floating() && are_readings => 1.0,
         _ if column.is_floating() => 4.0,
+        _ if are_readings => 0.5,
         _ => 1.0,
     };
     schema.fields().iter().map(|field| bytes(field.data_type())).sum()

@@ -44,6 +44,7 @@ fn ranking(rng: &mut ChaCha8Rng) -> String {
     let value = pick(rng, &["x", "x % 3", FLOAT, FLOAT]);
     let way = pick(rng, &["", "DESC", "NULLS FIRST", "DESC NULLS LAST"]);
     let order = format!("PARTITION BY {keys} ORDER BY {value} {way}").replace("PARTITION BY 0", "");
+    let order = format!("{order}{}", pick(rng, &["", "", ", x % 7 DESC"]));
     let ntile = format!("ntile({})", pick(rng, &["1", "4", "7", "100", "100000"]));
     let (place, by_time) = (pick(rng, &["row_number()", &ntile]), pick(rng, &["ts", "ts DESC"]));
     let peers = pick(rng, &["rank()", "dense_rank()", "percent_rank()", "cume_dist()"]);
@@ -226,14 +227,16 @@ async fn all_readers_see_the_same_rows_whichever_stages_the_answering_node_has_h
         let mut outputs = rig.run(&plan).await.unwrap();
         assert_eq!(rig.answer(&plan, &outputs).await.unwrap(), [["30", "10"]]);
         outputs.retain(|&stage, _| !plan.stages()[stage].is_held);
-        assert!(!plan.can_answer(&outputs), "it would work them out a second time");
+        // With every stage run, nothing is left to work them out a second time.
+        assert_eq!(plan.can_answer(&outputs), finish_bytes == 0);
     }
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
 async fn runs_of_one_reading_are_found_on_the_tiles() {
     let mut rig = rig_of(files()).await;
-    let sizes = Sizes { approach: TWO_PASSES, repeating: [("y".to_owned(), 5)].into(), ..sizes(0) };
+    let sizes =
+        Sizes { approach: TWO_PASSES, repeating: [("x".to_owned(), 997)].into(), ..sizes(0) };
     for (number, order) in [("dense_rank()", "ts"), ("row_number()", "ts, id")] {
         let sql = format!(
             "SELECT sensor, count(*), max(n), sum(least) FROM (SELECT sensor, count(*) AS n, min(id) AS least FROM

@@ -144,3 +144,9 @@ SELECT sensor, count(*) FROM (SELECT sensor, air_temp, avg(air_temp) OVER (PARTI
 -- seconds: 0
 -- How much does each station's soil differ from the same second of the day before?
 SELECT a.sensor, avg(abs(a.soil_temp - b.soil_temp)) FROM readings a JOIN readings b ON b.sensor = a.sensor AND b.ts = a.ts - INTERVAL '1 day' WHERE a.ts >= '{from}' AND a.ts < '{to}' AND b.ts >= '{from}' AND b.ts < '{to}' GROUP BY 1 ORDER BY 1;
+
+-- question: soil-furthest-below-air
+-- days: 90
+-- seconds: 0
+-- How wet was each station in the tenth of its readings in which the soil was furthest below the air?
+SELECT sensor, avg(moisture) FROM (SELECT sensor, moisture, percent_rank() OVER (PARTITION BY sensor ORDER BY soil_temp - air_temp) AS p FROM readings WHERE ts >= '{from}' AND ts < '{to}') t WHERE p < 0.1 GROUP BY 1 ORDER BY 1;
