@@ -67,12 +67,23 @@ pub(super) fn text_bytes(table: &Definition, file: &DataFile, columns: &Schema) 
     texts.map(|it| bytes(it.name())).sum()
 }
 
-/// About how many values the series column `name` has, going by the largest of `files`, if that has a copy.
+/// The largest of `files` that has a copy, and that copy. A larger one may still be waiting for its own.
+fn largest_copy<'a>(
+    files: impl Iterator<Item = &'a DataFile>,
+) -> Option<(&'a DataFile, SeriesCopy)> {
+    files.fold(None, |largest, file| match &largest {
+        Some((other, _)) if other.rows >= file.rows => largest,
+        _ => SeriesCopy::of(file).map(|copy| (file, copy)).or(largest),
+    })
+}
+
+/// About how many values the series column `name` has, going by the largest copy among `files`.
 pub fn series_values(snapshot: &Snapshot, files: &[&DataFile], name: &str) -> Option<u64> {
-    let (table, file) = (snapshot.definition(), files.iter().max_by_key(|file| file.rows)?);
+    let table = snapshot.definition();
     table.options.series.iter().find(|it| *it == name)?;
+    let (file, copy) = largest_copy(files.iter().copied())?;
     // A copy is in order of the series column that has the most values.
-    let most = u64::from(SeriesCopy::of(file)?.values);
+    let most = u64::from(copy.values);
     Some(match file.column_stats(&table.schema, table.schema.index_of(name).ok()?) {
         ColumnStats { min: Some(Bound::Int(least)), max: Some(Bound::Int(greatest)), .. } => {
             most.min(greatest.abs_diff(*least).saturating_add(1))
@@ -81,9 +92,9 @@ pub fn series_values(snapshot: &Snapshot, files: &[&DataFile], name: &str) -> Op
     })
 }
 
-/// The series column by which the copy of the table's largest recent file is in order, if that has one.
+/// The series column by which the largest copy among the table's recent files is in order.
 pub fn stored_by(snapshot: &Snapshot) -> Option<String> {
-    Some(SeriesCopy::of(snapshot.recent_files().max_by_key(|file| file.rows)?)?.column)
+    Some(largest_copy(snapshot.recent_files().map(|file| &**file))?.1.column)
 }
 
 /// About how many buckets of `micros` the rows of `files` fill, if `name` is the time column.

@@ -31,8 +31,8 @@ pub(super) struct Source<'a> {
 impl Source<'_> {
     /// About how many values the series column `name` has.
     pub(super) fn series_values(&self, name: &str) -> Option<u64> {
-        let largest = self.table.files_around(self.scan).largest()?;
-        estimate::series_values(&self.table.snapshot, &[largest], name)
+        let files = self.table.files_around(self.scan).in_order();
+        estimate::series_values(&self.table.snapshot, &files, name)
     }
 
     /// About how many buckets of `micros` the time column `name` fills.

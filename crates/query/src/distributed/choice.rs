@@ -5,6 +5,7 @@
 
 use std::sync::Arc;
 
+use apiary_dialect::subqueries::MaterializeExec;
 use apiary_exec::tree::Walk;
 use apiary_planner::optimizer::repeating;
 use datafusion::common::Result;
@@ -21,6 +22,9 @@ use super::{Plan, Stage, joins, two_passes};
 
 /// No plan takes less time than this many stages' trips, if it is to gain by one more.
 const LEAST_STAGES: f64 = 3.0;
+
+/// A query is left to the node that took it, which has others to answer, only if that is this many times as quick.
+const GAIN_ON_ONE_NODE: f64 = 2.0;
 
 /// Which of its plans a query has.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -42,6 +46,8 @@ pub(super) struct Cut {
     pub stages: Vec<Stage>,
     /// With the approach that it takes.
     pub sizes: Sizes,
+    /// Whether the node that took the query would answer far sooner by itself.
+    pub is_quicker_here: bool,
 }
 
 struct Candidate {
@@ -56,7 +62,11 @@ impl Candidate {
         let marked = cutter.cut(&plan)?;
         let (tables, stages) = (cutter.tables, cutter.stages);
         let seconds = Estimate::of(&marked, &stages, &sizes).seconds();
-        Ok(Candidate { plan, cut: Cut { marked, tables, stages, sizes }, seconds })
+        Ok(Candidate {
+            plan,
+            cut: Cut { marked, tables, stages, sizes, is_quicker_here: false },
+            seconds,
+        })
     }
 
     fn or(self, other: Candidate) -> Candidate {
@@ -108,5 +118,9 @@ pub(super) async fn quickest(draft: &Draft, mut sizes: Sizes, id: u64) -> Result
         let wide = Candidate::of(Arc::clone(&best.plan), wide, id)?;
         best = best.or(wide);
     }
-    Ok(best.cut)
+    // A stage uploads the rows that one node would only hold.
+    let is_quicker_here = !best.is_quick()
+        && best.plan.exists(|it| Ok(it.is::<MaterializeExec>()))?
+        && GAIN_ON_ONE_NODE * Estimate::of(&best.plan, &[], &sizes).seconds() < best.seconds;
+    Ok(Cut { is_quicker_here, ..best.cut })
 }

@@ -22,6 +22,8 @@
 //! buckets do. If one side's time is *shifted*, as to meet the same hour of another day, a task reads that side for
 //! other times than its own. Its card has them only as far as its [halo](super::halos) goes.
 
+use std::sync::Arc;
+
 use apiary_dialect::limits::{GuardExec, PartitionWindowAggExec};
 use apiary_dialect::time_series::AsOfJoinExec;
 use apiary_dialect::workarounds::ForgetExec;
@@ -33,7 +35,7 @@ use apiary_planner::optimizer::series_order::{
 use arrow::datatypes::{DataType, TimeUnit};
 use datafusion::common::{JoinType, ScalarValue};
 use datafusion::logical_expr::Operator;
-use datafusion::physical_expr::expressions::{BinaryExpr, InListExpr, IsNullExpr, Literal};
+use datafusion::physical_expr::expressions::{BinaryExpr, Column, InListExpr, IsNullExpr, Literal};
 use datafusion::physical_expr::split_conjunction;
 use datafusion::physical_expr::utils::collect_columns;
 use datafusion::physical_plan::aggregates::{AggregateExec, AggregateMode};
@@ -47,7 +49,7 @@ use datafusion::physical_plan::windows::{BoundedWindowAggExec, WindowAggExec};
 use datafusion::physical_plan::{ExecutionPlan, ExecutionPlanProperties, Partitioning};
 
 use super::Plan;
-use super::counts::Expr;
+use super::counts::{Counter, Expr};
 use super::cut::is_shared;
 use super::mark::Sharing;
 use super::need::{Need, allowed_below, need};
@@ -93,6 +95,8 @@ pub(super) enum Slicing {
     ByKeys(Keys),
     /// Those of one tile, for a window above. The shuffle that it would need has an input with these keys.
     ByTiles(Keys),
+    /// Those that agree on this column. The next shuffle below is to go by it alone, which spares one above.
+    ByOneKey(usize),
     /// Any, but a join above would rather have whole tiles, in stretches that suit this reach.
     ForParcels(Reach),
 }
@@ -117,6 +121,14 @@ impl Slicing {
             {
                 inputs
             }
+            (Slicing::Any, Need::Shuffle)
+                if let Some(column) = key_of_the_next_shuffle(operator, sizes) =>
+            {
+                all(Slicing::ByOneKey(column))
+            }
+            (Slicing::ByOneKey(column), Need::AnySlice) => all(Slicing::ByOneKey(
+                copy_below(operator, column).expect("the key has been followed"),
+            )),
             (_, Need::SameKeys) => all(Slicing::ByBuckets),
             (_, Need::Shuffle | Need::Merge(_) | Need::OneTask) => all(Slicing::Any),
             (Slicing::ForParcels(_), Need::Branches) => all(Slicing::Any),
@@ -235,6 +247,40 @@ fn without_shuffle(operator: &Plan, sizes: &Sizes) -> Option<Vec<Slicing>> {
         let series = keys.iter().find(|key| key.is_series(|it| it.is_best_shared_by_series()))?;
         Some(by_series(&series.key))
     })
+}
+
+/// A key of `shuffle` that the next shuffle below has too, if that one cannot be left out and the key has values enough
+/// for all tasks.
+fn key_of_the_next_shuffle(shuffle: &Plan, sizes: &Sizes) -> Option<usize> {
+    let rows = shuffle.children().pop()?;
+    let suits = |&column: &usize| {
+        let (mut operator, mut own) = (rows, column);
+        while matches!(need(operator), Need::AnySlice) {
+            (own, operator) = (copy_below(operator, own)?, operator.children().pop()?);
+        }
+        (matches!(need(operator), Need::Shuffle) && copy_below(operator, own).is_some())
+            .then_some(())?;
+        let values = Counter::new(sizes).groups(&[hashed(operator, own)?], operator)?;
+        Some(
+            values >= 2.0 * sizes.direct_tasks as f64 && without_shuffle(operator, sizes).is_none(),
+        )
+    };
+    let keys = keys_of(shuffle).into_iter().filter(Key::is_a_copy);
+    keys.filter_map(|key| key.columns[0]).find(|column| suits(column) == Some(true))
+}
+
+/// The column of its one input that this `column` of `operator` is a copy of, if sharing by that is right.
+fn copy_below(operator: &Plan, column: usize) -> Option<usize> {
+    let key = key_below(operator, column).filter(|it| it.is_a_copy() && it.columns.len() == 1)?;
+    key.columns[0]
+}
+
+/// This `column` of `rows`, if equal values of it have one hash.
+pub(super) fn hashed(rows: &Plan, column: usize) -> Option<Expr> {
+    let field = Arc::clone(&rows.schema().fields()[column]);
+    let kind = field.data_type();
+    let suits = kind.is_integer() || kind.is_string() || kind.is_temporal();
+    suits.then(|| Arc::new(Column::new(field.name(), column)) as Expr)
 }
 
 /// Whether `operator` joins on a time that is shifted.

@@ -44,8 +44,8 @@ use datafusion::physical_plan::{
     ExecutionPlanProperties, Partitioning, replace_children_if_necessary as with_children,
 };
 
-use super::colocation::Slicing;
-use super::counts::Counter;
+use super::colocation::{Slicing, hashed};
+use super::counts::{Counter, Expr};
 use super::islands::{self, Islands, OPEN_GROUPS};
 use super::mark::{Mark, Route, Sharing, stage_operators};
 use super::need::{Need, allowed_below, need};
@@ -174,7 +174,7 @@ impl<'a> Cutter<'a> {
             _ => operator.downcast_ref::<AggregateExec>().is_some_and(|it| *it.mode() != Partial),
         };
         let need = match (need, &slicings[..]) {
-            (Need::Shuffle, [Slicing::ByKeys(_)]) => Need::AnySlice,
+            (Need::Shuffle, [Slicing::ByKeys(_) | Slicing::ByOneKey(_)]) => Need::AnySlice,
             (need, _) => need,
         };
         let inputs = operator.children().into_iter().zip(slicings);
@@ -187,6 +187,10 @@ impl<'a> Cutter<'a> {
         let mut fitted = Vec::new();
         for input in inputs {
             fitted.push(match need {
+                Need::Shuffle if let Slicing::ByOneKey(column) = slicing => {
+                    let keys = Vec::from_iter(hashed(&input.plan, column));
+                    self.shuffle_by(input, keys)?
+                }
                 Need::Shuffle => return Ok(sliced(self.shuffle(input, operator)?)),
                 Need::Merge(route) => self.merge_across_tasks(operator, input, route)?,
                 Need::OneTask => self.gather(input)?,
@@ -225,11 +229,7 @@ impl<'a> Cutter<'a> {
                 (self.stages.len(), self.held.layout(result, !rows.sliced, self.sizes));
             let stored = match layout.keys(result) {
                 None => self.exchange(rows, Route::Gather)?,
-                Some(keys) => {
-                    let dealt = Partitioning::Hash(keys, self.sizes.partitions);
-                    let like = RepartitionExec::try_new(Arc::clone(&rows.plan), dealt)?;
-                    self.shuffle(rows, &(Arc::new(like) as Plan))?
-                }
+                Some(keys) => self.shuffle_by(rows, keys)?,
             };
             // The node that answers would run it for whichever reader came first, which may not wait for those.
             let needs_tasks = !self.subqueries.is_empty();
@@ -302,6 +302,12 @@ impl<'a> Cutter<'a> {
         let children = [input.plan].into_iter().chain(subqueries.into_iter().map(everywhere));
         let plan = with_children(Arc::clone(operator), children.collect())?;
         Ok(Marked { plan, sliced: input.sliced })
+    }
+
+    fn shuffle_by(&mut self, input: Marked, keys: Vec<Expr>) -> Result<Plan> {
+        let dealt = Partitioning::Hash(keys, self.sizes.partitions);
+        let like: Plan = Arc::new(RepartitionExec::try_new(Arc::clone(&input.plan), dealt)?);
+        self.shuffle(input, &like)
     }
 
     /// Slices `input` by the keys that `like` is partitioned by.

@@ -3,9 +3,10 @@
 //! A stage takes as long as the busiest card, processor, downlink or uplink does, and then its trips to the store. The
 //! stages add up, since even those that could run side by side share all four.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
+use apiary_dialect::subqueries::MaterializeExec;
 use apiary_dialect::time_series::AsOfJoinExec;
 use apiary_exec::scan::{ScanExec, effort_rows};
 use apiary_planner::optimizer::series_order::SortedBySeriesExec;
@@ -57,10 +58,16 @@ pub(super) struct Estimate {
 }
 
 impl Estimate {
-    /// That of a `marked` plan which has these `stages`.
+    /// That of a `marked` plan which has these `stages`. One without marks runs on one node.
     pub(super) fn of(marked: &Plan, stages: &[Stage], sizes: &Sizes) -> Estimate {
         let counter = Counter::guessing(sizes);
-        let mut estimator = Estimator { counter, stages, sizes, estimate: Estimate::default() };
+        let mut estimator = Estimator {
+            counter,
+            stages,
+            sizes,
+            held: BTreeSet::new(),
+            estimate: Estimate::default(),
+        };
         let mut answer = Seconds::default();
         estimator.add(marked, Part::ALL, &Spread::ONE, &mut answer);
         Estimate { answer, ..estimator.estimate }
@@ -104,6 +111,8 @@ struct Estimator<'a> {
     counter: Counter<'a>,
     stages: &'a [Stage],
     sizes: &'a Sizes,
+    /// The names of the rows that are read twice, and have been counted.
+    held: BTreeSet<String>,
     estimate: Estimate,
 }
 
@@ -213,6 +222,14 @@ impl Estimator<'_> {
             Some((Mark::Once, _)) => part = Part::ALL,
             Some((Mark::InTurn { .. }, _)) => part.is_in_turn = true,
             Some(_) => {}
+            None if operator.is::<ScanExec>() => {
+                return self.add_scan((operator, Sharing::None), part, spread, seconds);
+            }
+            None if let Some(rows) = operator.downcast_ref::<MaterializeExec>() => {
+                if !self.held.insert(rows.result_name().to_owned()) {
+                    return;
+                }
+            }
             None => {
                 seconds.processor += self.nanos(operator, part, spread) / 1e9;
                 self.add_spilling(operator, part, seconds);

@@ -18,13 +18,11 @@
 //! operator that needs its keys together. Any that has this key is then spared a shuffle of its own.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 
 use apiary_dialect::subqueries::MaterializeExec;
-use datafusion::physical_expr::expressions::Column;
 
 use super::Plan;
-use super::colocation::{Key, Slicing, by_series, key_below, keys_of};
+use super::colocation::{Key, Slicing, by_series, hashed, key_below, keys_of};
 use super::counts::{Counter, Expr};
 use super::sizes::Sizes;
 
@@ -48,14 +46,6 @@ impl Layout {
         let keys = Vec::from_iter(columns.filter_map(|column| hashed(rows, column)));
         (!keys.is_empty()).then_some(keys)
     }
-}
-
-/// This `column` of `rows`, if equal values of it have one hash.
-fn hashed(rows: &Plan, column: usize) -> Option<Expr> {
-    let field = Arc::clone(&rows.schema().fields()[column]);
-    let kind = field.data_type();
-    let suits = kind.is_integer() || kind.is_string() || kind.is_temporal();
-    suits.then(|| Arc::new(Column::new(field.name(), column)) as Expr)
 }
 
 /// What has been settled of the results of one plan, by their names.

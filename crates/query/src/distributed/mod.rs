@@ -115,6 +115,9 @@ pub struct StagedPlan {
     answer_inputs: Vec<usize>,
     /// Whether the node that answers may read tables itself, and not only the rows of tasks.
     answer_reads_tables: bool,
+    /// Whether the node that took the query had better run it alone.
+    #[serde(skip)]
+    is_quicker_here: bool,
     #[serde(skip)]
     spares: spares::Spares,
 }

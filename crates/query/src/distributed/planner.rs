@@ -164,7 +164,7 @@ pub struct PlannedDifferently;
 impl StagedPlan {
     /// Plans the query `sql`, or the source of that `INSERT`, as it has been planned with `planning`.
     /// `id` must be random. `None` means that it is to run on this node, because it has no stages
-    /// or too many, or reads something that only this node has.
+    /// or too many, reads something that only this node has, or is far quicker here.
     pub(crate) async fn new(
         planning: &Planning,
         sql: &str,
@@ -180,7 +180,8 @@ impl StagedPlan {
                 tracing::info!(%error, "a query cannot be spread");
                 Ok(None)
             }
-            staged => Ok(Some(staged?).filter(|it| (1..=MOST_STAGES).contains(&it.stages.len()))),
+            staged => Ok(Some(staged?)
+                .filter(|it| !it.is_quicker_here && (1..=MOST_STAGES).contains(&it.stages.len()))),
         }
     }
 
@@ -192,7 +193,8 @@ impl StagedPlan {
     ) -> Result<Self> {
         let (query_spec, state) = (QuerySpec::record(planning, sql).await?, &planning.state);
         let (draft, _) = query_spec.draft(&state.task_ctx(), &sizes).await?;
-        let Cut { marked, tables, stages, sizes } = choice::quickest(&draft, sizes, id).await?;
+        let Cut { marked, tables, stages, sizes, is_quicker_here } =
+            choice::quickest(&draft, sizes, id).await?;
         let marked = SanityCheckPlan::new().optimize(marked, state.config_options())?;
         Ok(Self {
             id,
@@ -203,6 +205,7 @@ impl StagedPlan {
             stages,
             answer_inputs: stage_inputs(&marked),
             sizes,
+            is_quicker_here,
             spares: Default::default(),
         })
     }

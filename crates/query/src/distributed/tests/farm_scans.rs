@@ -12,6 +12,7 @@ use super::copies::FILE_ROWS;
 use super::full_size::{FILE_SECONDS, FILES, farm, repeat_entries};
 use super::rig::Rig;
 use crate::distributed::sizes::Sizes;
+use crate::distributed::{Home, Homes, Spread, StagedPlan};
 
 const SCANS: &str = include_str!("farm_scans.sql");
 
@@ -110,41 +111,30 @@ async fn each_scan_has_the_estimate_that_is_pinned() {
         };
         let sql =
             sql.replace("{from}", &ago(days).to_string()).replace("{to}", &ago(0).to_string());
-        let began = std::time::Instant::now();
-        let plan = match rig.plan(&sql, sizes.clone()).await {
-            Ok(it) => it,
-            Err(e) => {
-                println!("-- {name} FAILED {e}");
-                continue;
-            }
-        };
-        let took = began.elapsed();
+        let plan = rig.plan(&sql, sizes.clone()).await.unwrap();
         let text = plan.explain(&rig.context()).await.unwrap();
-        println!("-- {name} {:?} {took:?}\n{text}", plan.sizes.approach);
-        if std::env::var("BEFORE").is_ok() {
-            let plain = rig
-                .plan(&sql, Sizes { approach: Some(Default::default()), ..sizes.clone() })
-                .await
-                .unwrap();
-            println!(
-                "plain {}",
-                plain
-                    .explain(&rig.context())
-                    .await
-                    .unwrap()
-                    .split_once("Estimate: ")
-                    .unwrap()
-                    .1
-                    .lines()
-                    .next()
-                    .unwrap()
-            );
-        }
         let seconds: f64 =
             text.split_once("Estimate: ").unwrap().1.split(' ').next().unwrap().parse().unwrap();
         if (seconds - pinned as f64).abs() > 1.0 + seconds / 10.0 {
-            changed.push(format!("{name}: {seconds} s, and not {pinned}"));
+            changed.push(format!("{name}: {seconds} s, and not {pinned}\n{text}"));
         }
     }
     assert!(changed.is_empty(), "{}", changed.join("\n"));
+}
+
+/// One site uploads the totals of a day far more slowly than one board downloads their rows.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn rows_that_are_read_twice_stay_on_one_node_if_that_is_far_quicker() {
+    let rig = tables().await;
+    let sql =
+        "WITH m AS (SELECT field, date_bin('2 seconds', ts) AS t, avg(moisture) AS x FROM readings
+                          WHERE ts < '1970-01-02' GROUP BY 1, 2)
+               SELECT count(*) FROM m a JOIN m b USING (t) WHERE a.field = 1 AND b.field = 2";
+    for (nodes, is_spread) in [(3, false), (700, true)] {
+        let home = |number| Home { site: number as u32 / 18, ..Home::numbered(number) };
+        let homes = Homes { present: (0..nodes as u64).map(home).collect(), away: Vec::new() };
+        let spread = Spread { nodes, threads: 4, force: false };
+        let plan = StagedPlan::new(&rig.planning(), sql, &spread, homes, false, 0).await;
+        assert_eq!(plan.unwrap().is_some(), is_spread, "{nodes} nodes");
+    }
 }
