@@ -19,7 +19,10 @@
 //! are cut into [tiles](super::tiles) along it. Both sides of a join are followed, and cut alike.
 //!
 //! A bucket of the time that divides a day does as well as the time itself, since stretches then begin where
-//! buckets do.
+//! buckets do. If one side's time is *shifted*, as to meet the same hour of another day, a task reads that side for
+//! other times than its own. Its card has them only as far as its [halo](super::halos) goes.
+
+use std::sync::Arc;
 
 use apiary_dialect::limits::{GuardExec, PartitionWindowAggExec};
 use apiary_dialect::time_series::AsOfJoinExec;
@@ -29,9 +32,10 @@ use apiary_planner::optimizer::series_order::{
     Above, Reach, SeriesAggregateExec, SortedBySeriesExec, SortedWindowExec, bucket_of,
     copied_column, reach_of, relies_on_series_order,
 };
-use datafusion::common::JoinType;
+use arrow::datatypes::{DataType, TimeUnit};
+use datafusion::common::{JoinType, ScalarValue};
 use datafusion::logical_expr::Operator;
-use datafusion::physical_expr::expressions::{BinaryExpr, InListExpr, IsNullExpr};
+use datafusion::physical_expr::expressions::{BinaryExpr, Column, InListExpr, IsNullExpr, Literal};
 use datafusion::physical_expr::split_conjunction;
 use datafusion::physical_expr::utils::collect_columns;
 use datafusion::physical_plan::aggregates::{AggregateExec, AggregateMode};
@@ -45,11 +49,16 @@ use datafusion::physical_plan::windows::{BoundedWindowAggExec, WindowAggExec};
 use datafusion::physical_plan::{ExecutionPlan, ExecutionPlanProperties, Partitioning};
 
 use super::Plan;
+use super::counts::{Counter, Expr};
 use super::cut::is_shared;
 use super::mark::Sharing;
 use super::need::{Need, allowed_below, need};
 use super::sizes::Sizes;
-use super::tiles;
+use super::tiles::{self, DAY_MICROS};
+
+/// What the keys and totals of a group take in a shuffle, and in memory.
+const PACKED_GROUP_BYTES: f64 = 8.0;
+const RAW_GROUP_BYTES: f64 = 56.0;
 
 /// Columns of an operator's output. Rows that agree on both are yielded by one task.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -58,13 +67,19 @@ pub(super) struct Keys {
     time: Option<usize>,
     /// What the stretches of time must suit.
     reach: Reach,
+    /// What is added to the time before it is used as a key.
+    shift_micros: i64,
 }
 
 impl Keys {
     /// How a scan with these keys is shared.
     pub(super) fn sharing(self) -> Sharing {
         match self.time {
-            Some(_) => Sharing::ByTime { column: self.series, reach: self.reach },
+            Some(_) => Sharing::ByTime {
+                by_series: self.series.is_some(),
+                reach: self.reach,
+                shift_micros: self.shift_micros,
+            },
             None => Sharing::BySeries { column: self.series },
         }
     }
@@ -80,6 +95,10 @@ pub(super) enum Slicing {
     ByKeys(Keys),
     /// Those of one tile, for a window above. The shuffle that it would need has an input with these keys.
     ByTiles(Keys),
+    /// Those that agree on this column. The next shuffle below is to go by it alone, which spares one above.
+    ByOneKey(usize),
+    /// Any, but a join above would rather have whole tiles, in stretches that suit this reach.
+    ForParcels(Reach),
 }
 
 impl Slicing {
@@ -87,21 +106,32 @@ impl Slicing {
     pub(super) fn of_inputs(self, operator: &Plan, above: Above, sizes: &Sizes) -> Vec<Slicing> {
         let all = |slicing| vec![slicing; operator.children().len()];
         match (self, need(operator)) {
-            (Slicing::ByKeys(Keys { series, time, reach }), _) => {
+            (Slicing::ByKeys(Keys { series, time, reach, shift_micros }), _) => {
                 let below = |key| key_below(operator, key).expect("the key has been followed");
-                by_keys(series.map(below).as_ref(), time.map(below).as_ref(), reach)
+                let shifted =
+                    |key: Key| Key { shift_micros: key.shift_micros + shift_micros, ..key };
+                by_keys(series.map(below).as_ref(), time.map(below).map(shifted).as_ref(), reach)
             }
             (Slicing::ByTiles(keys), Need::Shuffle) => all(Slicing::ByKeys(keys)),
             _ if let Some(sorted) = operator.downcast_ref() => {
                 all(on_tiles(sorted, above, sizes).map_or(Slicing::ByBuckets, Slicing::ByTiles))
             }
-            (Slicing::Any, Need::Shuffle | Need::SameKeys)
+            (Slicing::Any | Slicing::ForParcels(_), Need::Shuffle | Need::SameKeys)
                 if let Some(inputs) = without_shuffle(operator, sizes) =>
             {
                 inputs
             }
+            (Slicing::Any, Need::Shuffle)
+                if let Some(column) = key_of_the_next_shuffle(operator, sizes) =>
+            {
+                all(Slicing::ByOneKey(column))
+            }
+            (Slicing::ByOneKey(column), Need::AnySlice) => all(Slicing::ByOneKey(
+                copy_below(operator, column).expect("the key has been followed"),
+            )),
             (_, Need::SameKeys) => all(Slicing::ByBuckets),
             (_, Need::Shuffle | Need::Merge(_) | Need::OneTask) => all(Slicing::Any),
+            (Slicing::ForParcels(_), Need::Branches) => all(Slicing::Any),
             (_, Need::AnySlice | Need::AllOfLeft | Need::Branches) => all(self),
         }
     }
@@ -113,10 +143,22 @@ pub(super) struct Key {
     pub columns: Vec<Option<usize>>,
     /// If the key is only a bucket of any of those, a width that holds whole buckets of all.
     pub bucket_micros: Option<i64>,
+    /// If the key is such a time with an interval added, the length of that.
+    pub shift_micros: i64,
+}
+
+impl Key {
+    fn copy_of(columns: Vec<Option<usize>>) -> Key {
+        Key { columns, bucket_micros: None, shift_micros: 0 }
+    }
+
+    pub(super) fn is_a_copy(&self) -> bool {
+        (self.bucket_micros, self.shift_micros) == (None, 0)
+    }
 }
 
 /// The narrowest width that holds whole buckets of both. It divides a day, as they do.
-fn common_width(a: Option<i64>, b: Option<i64>) -> Option<i64> {
+pub(super) fn common_width(a: Option<i64>, b: Option<i64>) -> Option<i64> {
     let (Some(a), Some(b)) = (a, b) else { return a.or(b) };
     let (mut divisor, mut rest) = (a, b);
     while rest > 0 {
@@ -125,11 +167,17 @@ fn common_width(a: Option<i64>, b: Option<i64>) -> Option<i64> {
     Some(a / divisor * b)
 }
 
+/// How to slice the inputs by `key` alone, whatever their times.
+pub(super) fn by_series(key: &Key) -> Vec<Slicing> {
+    by_keys(Some(key), None, Reach::INSTANT)
+}
+
 fn by_keys(series: Option<&Key>, time: Option<&Key>, reach: Reach) -> Vec<Slicing> {
     let inputs = series.or(time).map_or(0, |key| key.columns.len());
+    let shift_micros = time.map_or(0, |key| key.shift_micros);
     let of = |input: usize| match [series, time].map(|key| key.and_then(|it| it.columns[input])) {
         [None, None] => Slicing::Any,
-        [series, time] => Slicing::ByKeys(Keys { series, time, reach }),
+        [series, time] => Slicing::ByKeys(Keys { series, time, reach, shift_micros }),
     };
     (0..inputs).map(of).collect()
 }
@@ -160,7 +208,8 @@ impl<'a> Followed<'a> {
     }
 
     fn is_series(&self, suits: impl Fn(&Origin) -> bool) -> bool {
-        self.bucket_micros().is_none() && self.origins.iter().all(suits)
+        self.bucket_micros().is_none()
+            && self.origins.iter().all(|it| it.route.shift_micros == 0 && suits(it))
     }
 
     /// How to slice the inputs by this key, if it is the time of each scan. An operator above has this `reach`
@@ -177,7 +226,10 @@ impl<'a> Followed<'a> {
             let is_on_cards = stored.is_some()
                 || it.scan.shared_by().is_none()
                 || tiles::is_in_one_share(it.scan);
+            let shift_micros = it.route.shift_micros;
             !it.route.looks_across_time
+                && (shift_micros == 0
+                    || sizes.approach().shifts_tiles && shift_micros % bucket_micros == 0)
                 && (is_on_cards || !it.route.is_reduced && !it.scan.is_of_few_series())
                 && !it.leaves_few_groups(stored.is_some(), sizes)
                 && tiles::can_be_cut_by_time(it.scan, it.column, reach, sizes)
@@ -193,8 +245,49 @@ fn without_shuffle(operator: &Plan, sizes: &Sizes) -> Option<Vec<Slicing>> {
     let stored = keys.iter().find(|key| key.is_series(|it| it.is_stored_by_series()));
     keys.iter().find_map(|key| key.by_time(stored, Reach::INSTANT, sizes)).or_else(|| {
         let series = keys.iter().find(|key| key.is_series(|it| it.is_best_shared_by_series()))?;
-        Some(by_keys(Some(&series.key), None, Reach::INSTANT))
+        Some(by_series(&series.key))
     })
+}
+
+/// A key of `shuffle` that the next shuffle below has too, if that one cannot be left out and the key has values enough
+/// for all tasks.
+fn key_of_the_next_shuffle(shuffle: &Plan, sizes: &Sizes) -> Option<usize> {
+    let rows = shuffle.children().pop()?;
+    let suits = |&column: &usize| {
+        let (mut operator, mut own) = (rows, column);
+        while matches!(need(operator), Need::AnySlice) {
+            (own, operator) = (copy_below(operator, own)?, operator.children().pop()?);
+        }
+        (matches!(need(operator), Need::Shuffle) && copy_below(operator, own).is_some())
+            .then_some(())?;
+        let values = Counter::new(sizes).groups(&[hashed(operator, own)?], operator)?;
+        Some(
+            values >= 2.0 * sizes.direct_tasks as f64 && without_shuffle(operator, sizes).is_none(),
+        )
+    };
+    let keys = keys_of(shuffle).into_iter().filter(Key::is_a_copy);
+    keys.filter_map(|key| key.columns[0]).find(|column| suits(column) == Some(true))
+}
+
+/// The column of its one input that this `column` of `operator` is a copy of, if sharing by that is right.
+fn copy_below(operator: &Plan, column: usize) -> Option<usize> {
+    let key = key_below(operator, column).filter(|it| it.is_a_copy() && it.columns.len() == 1)?;
+    key.columns[0]
+}
+
+/// This `column` of `rows`, if equal values of it have one hash.
+pub(super) fn hashed(rows: &Plan, column: usize) -> Option<Expr> {
+    let field = Arc::clone(&rows.schema().fields()[column]);
+    let kind = field.data_type();
+    let suits = kind.is_integer() || kind.is_string() || kind.is_temporal();
+    suits.then(|| Arc::new(Column::new(field.name(), column)) as Expr)
+}
+
+/// Whether `operator` joins on a time that is shifted.
+pub(super) fn has_a_shifted_key(operator: &Plan, sizes: &Sizes) -> bool {
+    let is_shifted = |key: &Followed| key.origins.iter().any(|it| it.route.shift_micros != 0);
+    matches!(need(operator), Need::SameKeys)
+        && Followed::keys_of(operator, sizes).iter().any(is_shifted)
 }
 
 /// The keys of the rows that would be shuffled for `sorted`, if each task can sort those of its own tiles instead.
@@ -209,7 +302,7 @@ fn on_tiles(sorted: &SortedBySeriesExec, above: Above, sizes: &Sizes) -> Option<
     let shuffle = path.find(|it| !only_sorts(it)).filter(|it| matches!(need(it), Need::Shuffle))?;
     let keys = Followed::keys_of(shuffle, sizes);
     let stored = keys.iter().find(|key| key.is_series(|it| it.is_stored_by_series()));
-    let time = Key { columns: vec![Some(sorted.time())], bucket_micros: None };
+    let time = Key::copy_of(vec![Some(sorted.time())]);
     match Followed::of(shuffle, time, sizes)?.by_time(stored, reach, sizes)?[..] {
         [Slicing::ByKeys(keys)] => Some(keys),
         _ => None,
@@ -225,7 +318,7 @@ pub(super) fn keys_of(operator: &Plan) -> Vec<Key> {
     let key = |number: usize| {
         let sources = inputs.iter().map(|keys| keys[number]).collect::<Option<Vec<_>>>()?;
         let bucket_micros = sources.iter().map(|it| it.1).fold(None, common_width);
-        Some(Key { columns: sources.iter().map(|it| Some(it.0)).collect(), bucket_micros })
+        Some(Key { bucket_micros, ..Key::copy_of(sources.iter().map(|it| Some(it.0)).collect()) })
     };
     let are_alike = inputs.iter().all(|keys| keys.len() == inputs[0].len());
     (0..inputs[0].len()).filter(|_| are_alike).filter_map(key).collect()
@@ -254,6 +347,7 @@ struct Route {
     looks_across_time: bool,
     /// If the key is only a bucket of the scan's column, a width that holds whole buckets.
     bucket_micros: Option<i64>,
+    shift_micros: i64,
 }
 
 impl Route {
@@ -263,6 +357,7 @@ impl Route {
         is_grouped: false,
         looks_across_time: false,
         bucket_micros: None,
+        shift_micros: 0,
     };
 }
 
@@ -288,7 +383,10 @@ impl Origin<'_> {
         let series = tiles::stored_column(self.scan).filter(|_| by_series);
         let series = series.and_then(|column| self.scan.values_of(column, None)).unwrap_or(1);
         let buckets = self.scan.values_of(self.column, Some(micros as u64));
-        buckets.is_none_or(|it| it.saturating_mul(series) <= sizes.few_groups)
+        let (speeds, groups) = (sizes.speeds, buckets.unwrap_or(0) as f64 * series as f64);
+        let upload = groups * PACKED_GROUP_BYTES / speeds.up_bytes / sizes.sites().max(1) as f64;
+        let needs_a_stage = !speeds.is_for_one_node(groups * RAW_GROUP_BYTES);
+        !speeds.is_noticed(upload + if needs_a_stage { speeds.stage_seconds } else { 0.0 })
     }
 
     /// A task that has whole series must download them, since cards hold stretches of time. Downloading a
@@ -309,7 +407,10 @@ fn follow_inputs<'a>(
     route: Route,
     origins: &mut Vec<Origin<'a>>,
 ) -> Option<()> {
+    // Two shifts could add up to whole buckets although neither is.
+    (route.shift_micros == 0 || key.shift_micros == 0).then_some(())?;
     let route = Route {
+        shift_micros: route.shift_micros + key.shift_micros,
         above: allowed_below(operator, route.above),
         is_reduced: route.is_reduced || reduces(operator),
         is_grouped: route.is_grouped || operator.downcast_ref().is_some_and(keeps_only_totals),
@@ -360,7 +461,16 @@ pub(super) fn key_below(operator: &Plan, column: usize) -> Option<Key> {
         return None;
     }
     if let Some((column, micros)) = bucketed(operator, column) {
-        return Some(Key { columns: vec![Some(column)], bucket_micros: Some(micros) });
+        return Some(Key { bucket_micros: Some(micros), ..Key::copy_of(vec![Some(column)]) });
+    }
+    if let Some(projection) = operator.downcast_ref::<ProjectionExec>()
+        && let Some((time, shift_micros)) =
+            shift_of(&projection.expr()[column].expr, projection.input())
+    {
+        let copy = copied_column(time, projection.input()).map(|column| (column, None));
+        let (column, bucket_micros) =
+            copy.or_else(|| bucket_of(time).map(|(it, micros)| (it, Some(micros))))?;
+        return Some(Key { columns: vec![Some(column)], bucket_micros, shift_micros });
     }
     let (input, column) = source(operator, column)?;
     match need {
@@ -374,9 +484,29 @@ pub(super) fn key_below(operator: &Plan, column: usize) -> Option<Key> {
         _ => {
             let inputs = 0..operator.children().len();
             let columns = inputs.map(|other| (other == input).then_some(column)).collect();
-            Some(Key { columns, bucket_micros: None })
+            Some(Key::copy_of(columns))
         }
     }
+}
+
+/// The time that `key` adds a fixed interval to, and the length of that.
+pub(super) fn shift_of<'a>(key: &'a Expr, rows: &Plan) -> Option<(&'a Expr, i64)> {
+    let sum = key.downcast_ref::<BinaryExpr>()?;
+    let sign = match sum.op() {
+        Operator::Plus => 1,
+        Operator::Minus => -1,
+        _ => return None,
+    };
+    let (time, interval) = (sum.left(), sum.right());
+    matches!(time.data_type(&rows.schema()).ok()?, DataType::Timestamp(TimeUnit::Microsecond, _))
+        .then_some(())?;
+    let ScalarValue::IntervalMonthDayNano(Some(it)) = interval.downcast_ref::<Literal>()?.value()
+    else {
+        return None;
+    };
+    (it.months == 0 && it.nanoseconds % 1_000 == 0).then_some(())?;
+    let micros = i64::from(it.days).checked_mul(DAY_MICROS)?.checked_add(it.nanoseconds / 1_000)?;
+    Some((time, micros.checked_mul(sign)?))
 }
 
 /// The column of its input that `operator` puts in buckets to make its own `column`, and their width.

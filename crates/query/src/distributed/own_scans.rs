@@ -34,6 +34,8 @@ pub(super) struct OwnScans<'a> {
     pub margins: [i64; 2],
     /// If they are to be kept to one group of tiles just now.
     pub group: Option<Group>,
+    /// The series and the times that each of those scans has been given, by its number and in order.
+    pub read: Vec<(usize, (Share, Stretches))>,
     /// Each of those scans with only the files that this task may need, and the checksum of all its files.
     narrowed: BTreeMap<usize, (ScanExec, Checksum)>,
     witnesses: Vec<(usize, Arc<ScanAuditor>, Checksum)>,
@@ -43,9 +45,21 @@ pub(super) struct OwnScans<'a> {
 impl<'a> OwnScans<'a> {
     /// For whoever reads all of every scan.
     pub(super) fn whole(plan: &'a StagedPlan) -> Self {
-        let (place, part, tiling, tile, margins, group, narrowed, witnesses, ruled_out) =
+        let (place, part, tiling, tile, margins, group, read, narrowed, witnesses, ruled_out) =
             Default::default();
-        OwnScans { plan, place, part, tiling, tile, margins, group, narrowed, witnesses, ruled_out }
+        OwnScans {
+            plan,
+            place,
+            part,
+            tiling,
+            tile,
+            margins,
+            group,
+            read,
+            narrowed,
+            witnesses,
+            ruled_out,
+        }
     }
 
     pub(super) fn new(
@@ -117,15 +131,21 @@ impl<'a> OwnScans<'a> {
                 };
                 self.audited((number, &own), None, share * proof::share(index..index + 1, of))
             }
-            Sharing::ByTime { column, reach } => {
+            Sharing::ByTime { by_series, reach, shift_micros } => {
                 let (mut scans, margins) = (Vec::new(), at_least(reach, self.margins));
                 for group in self.groups(u64::MAX)? {
-                    let (narrowed, all_files) = self.narrowed((number, scan), reach)?;
-                    let mut own = narrowed.within(&widened(&group.times, margins));
-                    if let Some(column) = column.filter(|_| group.series != Share::ALL) {
-                        own = own.for_share(name(column), group.series);
+                    let (narrowed, all_files) =
+                        self.narrowed((number, scan), reach, shift_micros)?;
+                    let (times, mut series) =
+                        (before_a_shift(&widened(&group.times, margins), shift_micros), Share::ALL);
+                    let mut own = narrowed.within(&times);
+                    if let Some(column) =
+                        scan.shared_by().filter(|_| by_series && group.series != series)
+                    {
+                        (own, series) = (own.for_share(column, group.series), group.series);
                     }
                     let ruled_out = all_files - proof::of_files(id, own.files());
+                    self.read.push((number, (series, times)));
                     self.ruled_out.add(number, ruled_out * share * group.part);
                     scans.push(self.audited((number, &own), None, share * group.part));
                 }
@@ -141,13 +161,15 @@ impl<'a> OwnScans<'a> {
         &mut self,
         (number, scan): (usize, &ScanExec),
         reach: Reach,
+        shift_micros: i64,
     ) -> Result<&(ScanExec, Checksum)> {
         if !self.narrowed.contains_key(&number) {
             let (tiling, own) = self.tiling()?;
             let groups = tiling.groups(own, u64::MAX);
             let times = groups.iter().flat_map(|group| group.times.ranges()).cloned().collect();
             let halos = [self.tile.map_or(0, |_| MOST_HALO_MICROS); 2];
-            let narrowed = scan.within(&widened(&times, at_least(reach, halos)));
+            let narrowed = scan
+                .within(&before_a_shift(&widened(&times, at_least(reach, halos)), shift_micros));
             self.narrowed.insert(number, (narrowed, proof::of_files(self.plan.id, scan.files())));
         }
         Ok(&self.narrowed[&number])
@@ -179,6 +201,14 @@ impl<'a> OwnScans<'a> {
 
 fn at_least(reach: Reach, [before, after]: [i64; 2]) -> [i64; 2] {
     [reach.before_micros.max(before), reach.after_micros.max(after)]
+}
+
+/// The times that are among `times` once so many `micros` are added. The two ends of time stay where they are.
+fn before_a_shift(times: &Stretches, micros: i64) -> Stretches {
+    let back = |time: i64| {
+        if [i64::MIN, i64::MAX].contains(&time) { time } else { time.saturating_sub(micros) }
+    };
+    times.ranges().iter().map(|it| back(it.start)..back(it.end)).collect()
 }
 
 pub(super) fn widened(times: &Stretches, [before, after]: [i64; 2]) -> Stretches {
