@@ -154,9 +154,13 @@ impl Table {
         Ok(writer.insert((Arc::new(started), now)).0.clone())
     }
 
-    /// Gets ready to upload a file for `writer` to commit. Keep the pin until the ledger has
-    /// decided, or a slow upload may be taken for an orphan.
-    pub(crate) async fn begin_upload(&self, writer: &Writer) -> Result<(Origin, Pin)> {
+    /// Gets ready to upload a file for `writer` to commit. Keep the pin, which is written after `pin_after`, until
+    /// the ledger has decided, or a slow upload may be taken for an orphan.
+    pub(crate) async fn begin_upload(
+        &self,
+        writer: &Writer,
+        pin_after: Duration,
+    ) -> Result<(Origin, Pin)> {
         let context = writer.context();
         let hold = async {
             let held = self.ledger.bucket.env().timeout(HOLD_WITHIN, context.hold()).await;
@@ -164,7 +168,8 @@ impl Table {
         };
         let (base_version, ()) =
             futures::try_join!(HeadHint::recent_base_version(&self.ledger), hold)?;
-        let pin = Pin::soon(
+        let pin = Pin::after(
+            pin_after,
             &self.member,
             &self.ledger.table,
             base_version.previous().unwrap_or_default(),

@@ -352,7 +352,7 @@ impl Append {
 
     async fn upload(&mut self, file: FileBuilder) -> Result<()> {
         let file = file.marked(self.replacing.as_ref());
-        let upload = Upload::of_new_rows(&self.table, &self.writer, file).await?;
+        let upload = Upload::of_new_rows(&self.table, &self.writer, &self.definition, file).await?;
         self.keep(upload);
         Ok(())
     }

@@ -13,9 +13,12 @@ use apiary_bucket::Task;
 use apiary_swarm::{Hold, Lease, LeaseLost, Member, NodeId, jobs};
 
 use crate::ledger::State;
-use crate::{Result, TableName, Version};
+use crate::{Definition, Result, TableName, Version};
 
-const PIN_AFTER: Duration = Duration::from_secs(1);
+pub(crate) const PIN_AFTER: Duration = Duration::from_secs(1);
+/// New rows are pinned after this part of the table's history, but no later than [`PIN_NEW_ROWS_WITHIN`].
+const PARTS_OF_HISTORY: u32 = 16;
+const PIN_NEW_ROWS_WITHIN: Duration = Duration::from_secs(60);
 
 /// Keeps a version readable until it is dropped, if that version was still in the table's history
 /// when the pin reached the bucket, and for as long as this node is not fenced.
@@ -29,6 +32,12 @@ impl Pin {
     /// For a version that has only just been the newest.
     pub(crate) fn soon(member: &Member, table: &TableName, version: Version) -> Pin {
         Pin::after(PIN_AFTER, member, table, version)
+    }
+
+    /// How long an upload of new rows to `table` goes without a pin, which would cost a write a third PUT. The
+    /// watermark stays behind the ledger for far longer, and a write that it does pass is refused, not lost.
+    pub(crate) fn wait_for_new_rows(table: &Definition) -> Duration {
+        (table.options.history / PARTS_OF_HISTORY).clamp(PIN_AFTER, PIN_NEW_ROWS_WITHIN)
     }
 
     pub(crate) fn after(wait: Duration, member: &Member, table: &TableName, at: Version) -> Pin {

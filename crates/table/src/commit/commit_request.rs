@@ -210,6 +210,11 @@ impl Request {
 
     /// About how much memory the request takes.
     pub(crate) fn size_bytes(&self) -> usize {
+        self.load_bytes() + self.key_check.as_ref().map_or(0, |it| it.size_bytes())
+    }
+
+    /// The part of that which its committer must upload: its rows, and what the version says of it.
+    fn load_bytes(&self) -> usize {
         const OVERHEAD_BYTES: usize = 256;
         let paths_bytes = |paths: &BTreeSet<String>| paths.iter().map(String::len).sum::<usize>();
         let own_bytes = match &self.operation {
@@ -220,10 +225,7 @@ impl Request {
             }
             _ => 0,
         };
-        OVERHEAD_BYTES
-            + own_bytes
-            + self.files().iter().map(Add::memory_bytes).sum::<usize>()
-            + self.key_check.as_ref().map_or(0, |it| it.size_bytes())
+        OVERHEAD_BYTES + own_bytes + self.files().iter().map(Add::memory_bytes).sum::<usize>()
     }
 }
 
@@ -257,6 +259,11 @@ impl CommitRequest {
 
     pub(crate) fn size_bytes(&self) -> usize {
         self.requests().iter().map(Request::size_bytes).sum()
+    }
+
+    /// The part of [that](Self::size_bytes) which its committer must upload. The rest is key checks.
+    pub(crate) fn load_bytes(&self) -> usize {
+        self.requests().iter().map(Request::load_bytes).sum()
     }
 
     pub(crate) fn encode(&self, key: &str) -> Result<Bytes> {

@@ -53,6 +53,23 @@ const LEAST_PAUSE: Duration = Duration::from_millis(2);
 const LEAST_LOAD_BYTES: usize = 256 << 10;
 const MOST_LOAD_BYTES: usize = 8 << 20;
 const QUICK_UPLOAD: Duration = Duration::from_millis(400);
+/// Key checks are never uploaded, so they have a limit of their own, for memory and for the time to compare them.
+const MOST_CHECKS_BYTES: usize = 8 << 20;
+
+/// What some commit requests weigh against those two limits.
+#[derive(Default)]
+struct Weight {
+    load_bytes: usize,
+    checks_bytes: usize,
+}
+
+impl Weight {
+    fn add(&mut self, QueuedRequest { commit_request, .. }: &QueuedRequest) {
+        let load_bytes = commit_request.load_bytes();
+        self.load_bytes += load_bytes;
+        self.checks_bytes += commit_request.size_bytes() - load_bytes;
+    }
+}
 
 struct Committer<'a> {
     context: &'a Context,
@@ -159,10 +176,9 @@ impl Committer<'_> {
             bucket.round_trip() * 10 + SLOWEST_PACE
         };
         let mut deadline = env.now() + idle_limit;
-        let mut waiting_bytes: usize =
-            self.waiting.iter().map(|found| found.commit_request.size_bytes()).sum();
-        let mut paced = None;
-        while waiting_bytes < self.load_bytes {
+        let (mut weight, mut paced) = (Weight::default(), None);
+        self.waiting.iter().for_each(|found| weight.add(found));
+        while weight.load_bytes < self.load_bytes && weight.checks_bytes < MOST_CHECKS_BYTES {
             if self.waiting.len() >= CROWD || self.left_over > 0 {
                 deadline = env.now();
             } else if !self.waiting.is_empty() {
@@ -182,7 +198,7 @@ impl Committer<'_> {
                         self.departure = Some(Departure::new(found, env.now()));
                         continue;
                     }
-                    waiting_bytes += found.commit_request.size_bytes();
+                    weight.add(&found);
                     self.waiting.push_back(found);
                 }
                 () = env.sleep_until(deadline) => break,

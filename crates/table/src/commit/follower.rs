@@ -26,9 +26,9 @@ const MOST_READ_AHEAD: u64 = 16;
 const LONG_STREAK: u64 = 32;
 /// A steady writer among many reads this many versions one or two at a time before it starts to read further ahead.
 const READ_SPARINGLY: u64 = 6;
-/// After a version without a compact header, this many versions are read whole. A version that is
-/// too full for a compact header is usually followed by more of the kind.
-const READ_WHOLE: u64 = 100;
+/// A writer leaves room in each compact header for half as many commit results again as the fullest recent version
+/// had, and at least for this many. That estimate falls by one for each version that it reads.
+const LEAST_EXPECTED_RESULTS: usize = 32;
 const RETRY: Duration = Duration::from_millis(500);
 
 /// What the ledger said to a request.
@@ -91,8 +91,8 @@ struct Follower<'a> {
     unchecked_from: Position,
     /// How many versions have been read since one was last found missing.
     streak: u64,
-    /// The first version that is worth asking for its compact header.
-    compact_headers_from: Version,
+    /// How many commit results it leaves room for in a compact header.
+    expected_results: usize,
     takeover_timer: Option<(Slot, TakeoverTimer)>,
 }
 
@@ -104,7 +104,7 @@ pub(crate) async fn follow(context: &Context, head_hint: HeadHint) -> LeaseLost 
         unchecked_from: head_hint.position(),
         head_hint,
         streak: 0,
-        compact_headers_from: Version(0),
+        expected_results: LEAST_EXPECTED_RESULTS,
         takeover_timer: None,
     };
     let mut last_step = env.now();
@@ -193,23 +193,18 @@ impl Follower<'_> {
     }
 
     /// Reads up to `most` versions. On a table with many write queues it reads only their compact
-    /// headers, which say what concerns this node. A busy writer does not try that, because busy
-    /// writers fill a version with too many commit results for it to have a compact header.
+    /// headers, which say what concerns this node.
     async fn read(&mut self, most: u64) -> Result<Vec<Arc<Entry>>> {
-        let Context { ledger, lease, unanswered, .. } = self.context;
-        let from = self.head_hint.next;
-        let is_busy = unanswered
-            .commit_requests
-            .lock()
-            .front()
-            .is_some_and(|it| it.polling_rate == PollingRate::Busy);
-        if self.head_hint.has_many_write_queues() && !is_busy && from >= self.compact_headers_from {
-            match ledger.read_compact_headers(from, most, lease.node()).await? {
-                Some(entries) => return Ok(entries),
-                None => self.compact_headers_from = Version(from.0 + READ_WHOLE),
-            }
+        let Context { ledger, lease, .. } = self.context;
+        let (from, expected) = (self.head_hint.next, &mut self.expected_results);
+        if !self.head_hint.has_many_write_queues() {
+            return ledger.read(from, most).await;
         }
-        ledger.read(from, most).await
+        let entries = ledger.read_compact_headers((from, most), lease.node(), *expected).await?;
+        for (_, results) in &entries {
+            *expected = (*expected - 1).max(results + results / 2).max(LEAST_EXPECTED_RESULTS);
+        }
+        Ok(entries.into_iter().map(|(entry, _)| entry).collect())
     }
 
     /// When our oldest commit request should have its commit result. `None` unless it is from a steady

@@ -108,7 +108,7 @@ impl<'a> Overlaps<'a> {
         let mut bytes = 0;
         commit_requests.retain(|(found, _)| {
             let fits = bytes < MOST_GROUP_BYTES;
-            bytes += found.commit_request.size_bytes();
+            bytes += found.commit_request.load_bytes();
             fits
         });
         let Context { ledger, lease, common, .. } = self.context;

@@ -149,23 +149,26 @@ struct CompactHeader {
 }
 
 impl Entry {
-    /// How much of a version has its compact header, if it answers up to 40 commit requests.
-    pub(crate) const COMPACT_HEADER_WITHIN_BYTES: u64 = 768;
+    /// How much of a version has its compact header, if it has so many commit results of a few requests each.
+    pub(super) fn compact_header_within_bytes(commit_results: usize) -> u64 {
+        128 + 20 * commit_results as u64
+    }
 
     /// The version that begins with `opening`, as far as it concerns the writer on `node`: its stamp and
-    /// that node's commit results. No state may be built from this.
+    /// that node's commit results. No state may be built from this. It comes with the number of all commit results.
     pub(super) fn from_compact_header(
         key: &str,
         version: Version,
         opening: &[u8],
         node: NodeId,
-    ) -> Option<Entry> {
+    ) -> Option<(Entry, usize)> {
         let CompactHeader { stamp, commit_results } = compact_header::decode(key, opening)?;
+        let count = commit_results.len();
         let own = commit_results.into_iter().filter(|(id, ..)| *id == node.as_u64().to_le_bytes());
         let commit_results =
             own.map(|(_, slot, outcomes)| CommitResult { node, slot, outcomes, damage: None });
         let (operation_name, changes) = (OperationName::Write, Vec::new());
-        Some(Entry {
+        let entry = Entry {
             version,
             stamp,
             follows: None,
@@ -173,7 +176,8 @@ impl Entry {
             commit_results: commit_results.collect(),
             kept: None,
             changes,
-        })
+        };
+        Some((entry, count))
     }
 
     fn compact_header(&self) -> Option<CompactHeader> {
@@ -197,8 +201,7 @@ impl Entry {
         let compact_header = self.compact_header().map(|it| compact_header::encode(&key, &it));
         let commit_info = CommitInfo {
             timestamp: self.stamp.at_ms,
-            compact_header: compact_header
-                .filter(|it| (it.len() as u64) < Entry::COMPACT_HEADER_WITHIN_BYTES),
+            compact_header,
             operation: self.operation_name,
             engine_info: concat!("Apiary/", env!("CARGO_PKG_VERSION")).to_owned(),
             apiary: Note {

@@ -234,31 +234,37 @@ impl Ledger {
     }
 
     /// Like `read`, but reads only the [compact headers](crate::compact_header) of the versions,
-    /// and keeps only what concerns the writer on `node`. `None` if one of them has no compact
-    /// header.
+    /// and keeps only what concerns the writer on `node`. A version that has none, or has many more than
+    /// the `expected` commit results, is read again whole. Each entry comes with how many it has.
     pub(crate) async fn read_compact_headers(
         &self,
-        from: Version,
-        most: u64,
+        (from, most): (Version, u64),
         node: NodeId,
-    ) -> Result<Option<Vec<Arc<Entry>>>> {
+        expected: usize,
+    ) -> Result<Vec<(Arc<Entry>, usize)>> {
         let read = |version| async move {
-            let recent = self.recent_entries.lock().get(&version).cloned();
-            if recent.is_some() {
-                return Result::Ok(Some(recent));
+            let is_recent = self.recent_entries.lock().contains_key(&version);
+            if !is_recent {
+                let key = self.table.version_key(version);
+                let bytes = 0..Entry::compact_header_within_bytes(expected);
+                let Some(opening) = self.bucket.get_range(&key, bytes).await? else {
+                    return Result::Ok(None);
+                };
+                if let Some((entry, count)) =
+                    Entry::from_compact_header(&key, version, &opening.bytes, node)
+                {
+                    return Ok(Some((Arc::new(entry), count)));
+                }
             }
-            let key = self.table.version_key(version);
-            let opening =
-                self.bucket.get_range(&key, 0..Entry::COMPACT_HEADER_WITHIN_BYTES).await?;
-            Ok(opening
-                .map(|it| Entry::from_compact_header(&key, version, &it.bytes, node).map(Arc::new)))
+            let whole = self.fetch(version, Care::Usual).await?;
+            Ok(whole.map(|entry| (entry.clone(), entry.commit_results.len())))
         };
         let mut reads: FuturesOrdered<_> = (from.0..from.0 + most).map(Version).map(read).collect();
         let mut entries = Vec::new();
         while let Some(entry) = reads.next().await.transpose()?.flatten() {
             entries.push(entry);
         }
-        Ok(entries.into_iter().collect())
+        Ok(entries)
     }
 
     /// The entry of `version`, from memory if it is recent.

@@ -31,6 +31,7 @@ pub use self::retention::Ageing;
 pub(crate) use self::tally::Tally;
 pub(crate) use self::turns::{Party, claim_of, hold_floor};
 pub(crate) use self::upload::Upload;
+use crate::collect::pin::PIN_AFTER;
 use crate::commit::Writer;
 use crate::commit::commit_request::{Operation, Reason, Request};
 use crate::data_file::{Encoded, FileBuilder};
@@ -122,7 +123,7 @@ impl Swapper {
         let (bucket, env) = (&ledger.bucket, ledger.bucket.env());
         let mut encoded: Encoded = env.compute(|| file.finish()).await?;
         encoded.tags.extend(tags);
-        let (origin, pin) = self.table.begin_upload(&self.writer).await?;
+        let (origin, pin) = self.table.begin_upload(&self.writer, PIN_AFTER).await?;
         let mut add = encoded.name(bucket, origin);
 
         let file = Arc::new(DataFile::new(&ledger.table, add.clone())?);

@@ -11,6 +11,7 @@ use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 
 use super::{Party, Swapper, Upload};
+use crate::collect::pin::PIN_AFTER;
 use crate::commit::commit_request::{Operation, Request};
 use crate::commit::transact::{Redefinition, Transact};
 use crate::data_file::summaries;
@@ -169,7 +170,7 @@ impl Swapper {
         let (original, unchecked) = (file.clone(), bytes.clone());
         bucket.env().compute(|| Contents::check(original, unchecked)).await?;
 
-        let (origin, pin) = self.table.begin_upload(&self.writer).await?;
+        let (origin, pin) = self.table.begin_upload(&self.writer, PIN_AFTER).await?;
         let mut add = Add {
             path: TableName::new_file_path(origin, bucket.env().random_u64()),
             modification_time: bucket.store_time().timestamp_millis(),

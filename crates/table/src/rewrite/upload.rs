@@ -9,7 +9,7 @@ use crate::data_file::FileBuilder;
 use crate::delta::actions::Add;
 use crate::ledger::Outcome;
 use crate::table::Table;
-use crate::{DataFile, Error, Pin, Result};
+use crate::{DataFile, Definition, Error, Pin, Result};
 
 /// A file that is in the bucket and in no commit request. Dropping it deletes it.
 pub(crate) struct Upload {
@@ -29,9 +29,10 @@ impl Upload {
     pub(crate) async fn of_new_rows(
         table: &Arc<Table>,
         writer: &Writer,
+        definition: &Definition,
         file: FileBuilder,
     ) -> Result<Upload> {
-        let (origin, pin) = table.begin_upload(writer).await?;
+        let (origin, pin) = table.begin_upload(writer, Pin::wait_for_new_rows(definition)).await?;
         let (add, _) = file.upload(&table.ledger.bucket, &table.ledger.table, origin).await?;
         Ok(Upload::new(table.clone(), add, pin))
     }

@@ -381,7 +381,8 @@ impl Transaction {
             let table = self.0.tables.table(&held.name);
             let file = FileBuilder::for_table(definition)?.marked(held.replacing().as_ref());
             let file = file.push(vec![rows], &table.ledger.bucket);
-            let upload = Upload::of_new_rows(&table, &*table.writer().await?, file.await?).await?;
+            let (writer, file) = (table.writer().await?, file.await?);
+            let upload = Upload::of_new_rows(&table, &writer, definition, file).await?;
             let file = self.own(&held, upload);
             held.added.extend(file);
             held.inline = None;

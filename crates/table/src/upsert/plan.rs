@@ -124,7 +124,7 @@ impl Write {
     pub(super) async fn upload(&self, rows: RecordBatch, table: &Definition) -> Result<Upload> {
         let file =
             FileBuilder::for_table(table)?.push(vec![rows], &self.table.ledger.bucket).await?;
-        Upload::of_new_rows(&self.table, &self.writer, file).await
+        Upload::of_new_rows(&self.table, &self.writer, table, file).await
     }
 }
 

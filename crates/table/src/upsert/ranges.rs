@@ -21,6 +21,8 @@ pub(crate) const MOST_SPANS: usize = 1 << 20;
 /// A builder sorts and joins its spans whenever it has gained about as many as it had, within these bounds.
 const UNSORTED_SPANS: RangeInclusive<usize> = 1 << 16..=1 << 19;
 const MOST_TIME_SPANS: usize = 16;
+/// An hour in microseconds. Readings of 1970, of today and of 2106 are about evenly spaced too.
+const WIDEST_EVEN_STEP: u64 = 3_600_000_000;
 /// No span takes more than 30 bytes.
 const MOST_DECODED_BYTES: u64 = 32 * MOST_SPANS as u64;
 
@@ -74,11 +76,16 @@ impl KeyRanges {
     pub(crate) fn overlaps(&self, other: &KeyRanges) -> bool {
         let other_is_searched = (other.bits, self.spans.len()) <= (self.bits, other.spans.len());
         let (each, searched) = if other_is_searched { (self, other) } else { (other, self) };
+        // Both are in order of series, so each search gallops on from where the last one ended.
+        let mut rest = &searched.spans[..];
         each.spans.iter().any(|span| {
-            let series = span.series >> (each.bits - searched.bits);
-            let next =
-                searched.spans.partition_point(|it| (it.series, it.last) < (series, span.first));
-            searched.spans.get(next).is_some_and(|it| it.series == series && it.first <= span.last)
+            let (series, mut reach) = (span.series >> (each.bits - searched.bits), 1);
+            while reach < rest.len() && rest[reach].series < series {
+                reach *= 2;
+            }
+            rest = &rest[rest[..reach.min(rest.len())].partition_point(|it| it.series < series)..];
+            let mut of_series = rest.iter().take_while(|it| it.series == series);
+            of_series.any(|it| it.first <= span.last && span.first <= it.last)
         })
     }
 
@@ -172,7 +179,8 @@ impl KeyRanges {
 /// Joins the spans from `start` on, which are in order, until no series has over `most`.
 ///
 /// Gaps that are hardly wider than one that must be closed are closed too. They are the series' usual
-/// step, so a sensor that never missed a reading has one span.
+/// step, so a sensor that never missed a reading has one span. A few readings show that step too, if they are
+/// evenly spaced.
 fn join_spans(spans: &mut Vec<Span>, start: usize, most: usize) {
     let (mut read, mut written, mut gaps) = (start, start, Vec::new());
     while read < spans.len() {
@@ -186,8 +194,9 @@ fn join_spans(spans: &mut Vec<Span>, start: usize, most: usize) {
             gaps.push(gap(last, next));
             last = last.max(next.last);
         }
+        let step = even_step(&spans[read..end], &gaps);
         let must_close = gaps.len().checked_sub(most).map_or(0, |n| *gaps.select_nth_unstable(n).1);
-        let widest_closed = must_close.saturating_add(must_close / 2);
+        let widest_closed = hardly_wider(must_close.max(step));
         spans[written] = spans[read];
         for index in read + 1..end {
             let next = spans[index];
@@ -201,6 +210,20 @@ fn join_spans(spans: &mut Vec<Span>, start: usize, most: usize) {
         (read, written) = (end, written + 1);
     }
     spans.truncate(written);
+}
+
+fn hardly_wider(gap: u64) -> u64 {
+    gap.saturating_add(gap / 2)
+}
+
+/// The narrowest of the `gaps` between the `spans` of a series, if at least two that are about as narrow border
+/// on single readings. Otherwise 0: one gap shows no step, and those between longer spans are outages.
+fn even_step(spans: &[Span], gaps: &[u64]) -> u64 {
+    let narrowest = gaps.iter().copied().filter(|&gap| gap > 0).min().unwrap_or(0);
+    let steps = gaps.iter().zip(spans.windows(2)).filter(|(gap, beside)| {
+        (1..=hardly_wider(narrowest)).contains(gap) && beside.iter().any(|it| it.first == it.last)
+    });
+    if narrowest <= WIDEST_EVEN_STEP && steps.count() >= 2 { narrowest } else { 0 }
 }
 
 impl RangesBuilder {
@@ -302,6 +325,47 @@ mod tests {
         assert_eq!(ranges.spans.len(), 6);
         assert!([600, 2_999, 3_300, 3_600, -1].iter().all(|&time| !has(&ranges, (SENSOR, time))));
         assert!(!has(&ranges, (SENSOR * 2, 100)));
+    }
+
+    #[test]
+    fn a_few_evenly_spaced_readings_make_one_span() {
+        let of =
+            |times: &[i64]| KeyRanges::of(&Vec::from_iter(times.iter().map(|&it| (SENSOR, it))));
+        assert_eq!(of(&[0, 1_003, 1_998, 3_010, 4_000]).spans.len(), 1);
+        assert_eq!(of(&[0, 10, 20, 40, 50, 1 << 50]).spans.len(), 3);
+        assert_eq!(of(&[0, 10]).spans.len(), 2);
+        assert_eq!(of(&[0, 1 << 50, 1 << 51]).spans.len(), 3);
+
+        let mut chunks = of(&[0, 10, 20]);
+        chunks.extend(&of(&[30, 40]));
+        assert_eq!(chunks.spans.len(), 1);
+
+        let bursts = [0, 100, 200].map(|it| of(&[it, it + 1, it + 2]));
+        assert!(!has(&KeyRanges::union(bursts.iter()), (SENSOR, 50)));
+    }
+
+    #[test]
+    fn ranges_of_any_sizes_overlap_exactly_if_two_of_their_spans_do() {
+        let mut random = ChaCha8Rng::seed_from_u64(2);
+        let mut outcomes = [0, 0];
+        for _ in 0..2_000 {
+            let [a, b] = [0, 1].map(|_| {
+                let (keys, most) = (1 << random.random_range(0..8), 8 << random.random_range(0..9));
+                let key = |_| (random.random_range(0..64) << 58, random.random_range(0..100));
+                let mut ranges = KeyRanges::of(&Vec::from_iter((0..keys).map(key)));
+                ranges.shrink_to(most);
+                ranges
+            });
+            let bits = a.bits.min(b.bits);
+            let meet = |x: &Span, y: &Span| {
+                x.series >> (a.bits - bits) == y.series >> (b.bits - bits)
+                    && x.first.max(y.first) <= x.last.min(y.last)
+            };
+            let expected = a.spans.iter().any(|x| b.spans.iter().any(|y| meet(x, y)));
+            assert_eq!([a.overlaps(&b), b.overlaps(&a)], [expected; 2]);
+            outcomes[usize::from(expected)] += 1;
+        }
+        assert!(outcomes.iter().all(|&it| it > 200), "{outcomes:?}");
     }
 
     #[test]

@@ -250,6 +250,25 @@ async fn a_slow_upload_is_spared_if_it_is_pinned_and_is_otherwise_never_committe
     Ok(())
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_write_of_some_seconds_costs_no_pin_in_a_long_history() -> Result<()> {
+    let (store, _nodes) = farm(0, Profile::near(), 1, "24 hours").await;
+    let slow = patient_node(&store);
+    slow.member.joined().await;
+    slow.write(0).await?;
+    sleep(seconds(5)).await;
+    let heartbeats = || store.contents(&format!("nodes/{}", slow.id()));
+    let before = heartbeats();
+    slow.link.hold_back(|verb, key| verb == Verb::Put && key.starts_with("lanes/"));
+    let wake = async {
+        sleep(seconds(5)).await;
+        slow.link.heal();
+    };
+    tokio::join!(slow.write(9), wake).0?;
+    assert!(!before.is_empty() && heartbeats().keys().last() == before.keys().last());
+    Ok(())
+}
+
 /// Its first commit request is then too old, and closes the write queue, though nobody has fenced its lease. It is not
 /// in the roster, so the collector does not see its pin.
 #[tokio::test(start_paused = true)]

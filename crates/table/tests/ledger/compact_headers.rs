@@ -1,7 +1,7 @@
 //! Tables with so many writers that each reads only the first bytes of the head hint and of versions.
 
-use apiary_bucket::checksum;
 use apiary_bucket::sim::{Profile, SimStore};
+use apiary_bucket::{Verb, checksum};
 use apiary_table::{Ack, Alteration, Result};
 use futures::future::{join_all, try_join_all};
 use tokio::time::sleep;
@@ -67,6 +67,33 @@ async fn a_writer_among_many_reads_little_and_does_without_compact_headers_if_th
         with_compact_headers * 2 < without,
         "{with_compact_headers} bytes, and {without} without"
     );
+    Audit::of(&store).assert_holds(&acks);
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_version_that_answers_a_crowd_leaves_its_writers_reading_little() -> Result<()> {
+    let (store, nodes) = farm(0, Profile::near(), WRITERS).await;
+    let mut acks = Vec::new();
+    let before = bytes_per_write(&store, &nodes, &mut acks).await?;
+
+    let hold = |verb, key: &str| verb == Verb::Put && key.contains("_delta_log");
+    nodes.iter().for_each(|node| node.link.hold_back(hold));
+    let release = async {
+        sleep(seconds(1)).await;
+        nodes.iter().for_each(|node| node.link.heal());
+    };
+    let first = acks.len() as i64;
+    let crowd = (first..)
+        .zip(&nodes)
+        .map(async |(number, node)| Result::Ok((number * 10, node.write(number * 10).await?)));
+    let crowd = tokio::join!(try_join_all(crowd), release).0?;
+    let sharers = |(_, ack): &(i64, Ack)| crowd.iter().filter(|it| it.1 == *ack).count();
+    assert!(crowd.iter().map(sharers).max() > Some(60));
+    acks.extend(crowd);
+
+    let after = bytes_per_write(&store, &nodes, &mut acks).await?;
+    assert!(after * 2 < before * 3, "{before} bytes, and then {after}");
     Audit::of(&store).assert_holds(&acks);
     Ok(())
 }

@@ -16,6 +16,7 @@ mod farm;
 mod faults;
 mod joint_commits;
 mod key_index;
+mod keyed_load;
 mod keyed_repair;
 mod keyed_transactions;
 mod keys;
