@@ -179,8 +179,9 @@ impl Call for Merge {
 }
 
 fn summarised<'a>(snapshot: &'a Snapshot, member: &'a Member) -> Option<Summarised<'a>> {
-    match member {
+    let source = match member {
         Member::File(key) => Summarised::file(snapshot.file(key)?, snapshot.definition()).ok(),
         Member::Pack(pack) => Summarised::pack(pack, snapshot.definition()),
-    }
+    };
+    Some(source?.with_empty_series(snapshot))
 }

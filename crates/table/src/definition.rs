@@ -418,8 +418,7 @@ impl Definition {
         &self.stored_schema
     }
 
-    /// Whether the series was taken from the table's rows. One that a person chose is left alone,
-    /// since changing it has the whole table rewritten.
+    /// Whether the series was taken from the table's rows. One that a person chose is left alone.
     pub fn has_inferred_series(&self) -> bool {
         self.metadata.configuration.contains_key(INFERRED_SERIES)
     }

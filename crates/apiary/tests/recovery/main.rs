@@ -6,6 +6,7 @@
 mod backup;
 mod kinds;
 mod loads;
+mod new_tags;
 mod repair;
 mod unsteady_store;
 

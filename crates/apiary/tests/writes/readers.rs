@@ -41,10 +41,14 @@ fn readings(ids: std::ops::Range<u64>) -> Batch {
         .key(key)
 }
 
-/// Saves Apiary's answer for each filter, and returns the arguments that check others against them.
 async fn ask_apiary(rig: &Rig) -> Vec<String> {
+    ask_apiary_with(rig, &FILTERS).await
+}
+
+/// Saves Apiary's answer for each filter, and returns the arguments that check others against them.
+async fn ask_apiary_with(rig: &Rig, filters: &[&str]) -> Vec<String> {
     let mut args = vec![rig.table_url("t")];
-    for (n, filter) in FILTERS.iter().enumerate() {
+    for (n, filter) in filters.iter().enumerate() {
         let sql = format!("SELECT * FROM t WHERE {filter}");
         let batches = rig.client().sql_patiently(&sql).await.unwrap().batches;
         assert!(batches.iter().any(|batch| batch.num_rows() > 0), "nothing passes {filter}");
@@ -145,6 +149,32 @@ async fn delta_rs_duckdb_and_summaries_have_each_point_once_and_no_further_colum
     assert_eq!(client.sql_patiently(totals).await.unwrap().lines(), ["35000,235000.0"]);
     let plan = client.sql_patiently(&format!("EXPLAIN {totals}")).await.unwrap().lines().concat();
     assert!(plan.contains("rollup"), "{plan}");
+}
+
+#[tokio::test]
+async fn a_misspelt_tag_rewrites_no_file_and_every_reader_has_it_as_null_in_the_old_ones() {
+    let rig = start(2, Profile::DIRECT).await;
+    let client = rig.client();
+    let line = |id: u64| format!("t,sensor=s{} id={id}i {}\n", id % 9, 1_782_907_200 + id);
+    crate::lines::send(&client, "s", &line(0)).await;
+    crate::lines::send(&client, "s", &(1..30_000).map(line).collect::<String>()).await;
+    crate::rewrites::until_tidy(&client).await;
+
+    let before = commit_infos(&rig).await.len();
+    crate::lines::send(&client.at(1), "s", "t,sesnor=s1 id=30000i,ph=7 1782907201").await;
+    crate::rewrites::until_tidy(&client).await;
+    let operations = commit_infos(&rig).await.split_off(before);
+    assert!(operations.iter().all(|info| info["operation"] != "OPTIMIZE"), "{operations:?}");
+
+    let totals = "SELECT sesnor, ph, count(*) FROM t GROUP BY 1, 2 ORDER BY 1";
+    assert_eq!(
+        client.sql_patiently(totals).await.unwrap().lines(),
+        ["s1,7.0,1", "NULL,NULL,30000"]
+    );
+    let plan = client.sql_patiently(&format!("EXPLAIN {totals}")).await.unwrap().lines().concat();
+    assert!(plan.contains("rollup"), "{plan}");
+    let filters = ["true", "sesnor IS NULL", "sesnor = 's1'", "sensor IS NULL", "ph > 6"];
+    assert_others_agree(&rig, &ask_apiary_with(&rig, &filters).await).await;
 }
 
 #[tokio::test]

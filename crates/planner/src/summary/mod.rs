@@ -20,6 +20,7 @@
 pub(crate) mod bands;
 pub mod build;
 mod description;
+mod empty_columns;
 pub(crate) mod extreme_time;
 pub(crate) mod file_set;
 mod folded;
@@ -51,6 +52,9 @@ pub struct Manifest {
     pub time_column: String,
     /// As a rule from the fewest values to the most. A rollup has some prefix of these.
     pub(crate) dimensions: Vec<String>,
+    /// The other series columns, if they are [known to be NULL](Summarised::with_empty_series). Every summary is by those too.
+    #[serde(skip)]
+    empty_series: Vec<String>,
     /// Numeric columns that have no states, because they name the series.
     pub(crate) unmeasured: Vec<String>,
     /// Every time is the start of a bucket of this granularity, as when meters report on the quarter hour.
@@ -206,6 +210,7 @@ impl Manifest {
         Manifest {
             time_column,
             dimensions,
+            empty_series: Vec::new(),
             unmeasured,
             beat,
             rollups: Vec::new(),
@@ -234,10 +239,13 @@ impl Manifest {
         &self,
         needed: impl IntoIterator<Item = &'a String>,
     ) -> Result<usize, String> {
-        needed.into_iter().try_fold(0, |width, name| {
-            let position = self.dimensions.iter().position(|dimension| dimension == name);
-            Ok(width.max(1 + position.ok_or_else(|| format!("{name} varies from row to row"))?))
-        })
+        needed.into_iter().filter(|it| !self.empty_series.contains(it)).try_fold(
+            0,
+            |width, name| {
+                let position = self.dimensions.iter().position(|dimension| dimension == name);
+                Ok(width.max(1 + position.ok_or_else(|| format!("{name} varies from row to row"))?))
+            },
+        )
     }
 
     /// Whether its latest rows are kept for each combination of the `needed` dimensions.

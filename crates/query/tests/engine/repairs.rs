@@ -41,6 +41,8 @@ enum Step {
     SetRetention(u8),
     Expire,
     AddColumn,
+    /// Adds a column that joins the series, as a new tag does.
+    AddTag,
     DropColumn,
     Rename,
     RenameKey,
@@ -93,8 +95,15 @@ async fn rows(node: &Node, context: &str) -> Rows {
     if node.tables.snapshot(&name("r")).await.is_err() {
         return Rows::new();
     }
-    let mut rows = Rows::new();
-    for line in run(node, "SELECT * FROM r").await {
+    let (mut rows, lines) = (Rows::new(), run(node, "SELECT * FROM r").await);
+    // A file that is wrongly taken to lack a tag would be passed over.
+    for (place, tag) in columns(node).await.iter().enumerate().filter(|it| it.1.starts_with("tag"))
+    {
+        let tagged = lines.iter().filter(|line| line.split(' ').nth(place) == Some("x"));
+        let found = run(node, &format!("SELECT * FROM r WHERE {tag} = 'x'")).await;
+        assert_eq!(found.len(), tagged.count(), "{tag} {context}");
+    }
+    for line in lines {
         let cells = Vec::from_iter(line.split(' '));
         let twin = rows.insert(cells[0].parse().unwrap(), cells[1].trim_end_matches(".0").into());
         assert_eq!(twin, None, "the row {line} is there twice {context}");
@@ -203,6 +212,10 @@ impl History {
                     "CREATE OR REPLACE TABLE r AS SELECT * REPLACE (-{value} - 1::INT AS {value}) FROM r"
                 ),
                 AddColumn => format!("ALTER TABLE r ADD COLUMN note{at} VARCHAR"),
+                AddTag => format!(
+                    "ALTER TABLE r ADD COLUMN tag{at} VARCHAR, SET (series = '{},tag{at}')",
+                    table.definition().options.series.join(",")
+                ),
                 DropColumn if names.len() == 2 => continue,
                 DropColumn => format!("ALTER TABLE r DROP COLUMN {last}"),
                 Rename => format!("ALTER TABLE r RENAME {value} TO v{at}"),
@@ -750,5 +763,23 @@ async fn whatever_is_lost_of_any_history_each_row_is_there_once_or_reported() {
         let damage = || damages[below(damages.len())](below(usize::MAX));
         let history = History::of(&steps, has_key).await;
         history.lose_each(|| vec![way(Harm::Gone), way(damage())]).await;
+    }
+}
+
+#[tokio::test]
+async fn whatever_is_lost_around_a_new_tag_each_row_is_there_once_or_reported() {
+    for seed in seeds() {
+        let env = apiary_bucket::Env::simulated(seed);
+        let below = |end: usize| env.random_u64() as usize % end;
+        let mut choices =
+            vec![AddTag, AddTag, Insert, Insert, Compact, CompactSome, Delete, Update];
+        choices.extend([Upsert, Mixture, DropColumn, Rename, Restore(1), Restore(3)]);
+        choices.extend(if seed % 2 == 1 { [Expire, Expire] } else { [Replace, DropAndRestore] });
+        let middle = (0..5).map(|_| choices[below(choices.len())]);
+        let steps = [Insert, Compact, AddTag, Insert].into_iter().chain(middle).chain([Insert]);
+        let steps = Vec::from_iter(steps);
+        println!("seed {seed}: {steps:?}");
+        let history = History::of(&steps, below(2) == 0).await;
+        history.lose_each(|| vec![Way::numbered(env.random_u64())]).await;
     }
 }

@@ -189,6 +189,29 @@ async fn generated_questions_have_the_same_answers_from_sound_lost_damaged_and_r
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn copies_from_before_a_tag_serve_beside_those_that_have_it() {
+    let (node, rng) = (farm().await, &mut ChaCha8Rng::seed_from_u64(1));
+    node.ask("ALTER TABLE readings SET (series = 'field,sensor,added')").await.unwrap();
+    let (before, rows) = (copies(&node).await, readings(5 * FILE_ROWS, "01:00:00.005", FILE_ROWS));
+    let names = "a, b, c, d, e, f, g, h, i, j, k, l, m";
+    let tagged = format!("SELECT *, nullif(b % 3, 0) FROM ({rows}) AS old({names})");
+    run_on_both(&node, &format!("INSERT INTO readings {tagged}")).await;
+    compact(&node).await;
+    let after = copies(&node).await;
+    assert!(after.len() == 4 && before.iter().all(|it| after.contains(it)));
+
+    let mut from_copies = 0;
+    for sql in (0..48).map(|_| question(rng)) {
+        let sql = sql.replace("BY field", "BY added").replace("SELECT field", "SELECT added");
+        let expected = raw_answer(&node, &sql.replace("readings", "plain")).await;
+        assert_eq!(raw_answer(&node, &sql).await, expected, "{sql}");
+        let plan = raw_answer(&node, &format!("EXPLAIN {sql}")).await.concat().concat();
+        from_copies += usize::from(plan.contains("series_copies="));
+    }
+    assert!(from_copies > 24, "only {from_copies} questions read copies");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn joins_sorts_and_quantiles_by_series_have_the_same_answers_a_share_at_a_time() {
     let node = Node::start(&store());
     let columns = "id BIGINT, field INT, sensor VARCHAR, ts TIMESTAMP, volts DOUBLE";

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{DataFile, Entry};
 use crate::delta::actions::Add;
-use crate::delta::stats::{self, StatsText};
+use crate::delta::stats;
 use crate::{Bound, ColumnStats, Outline, TableName};
 
 const ZSTD_LEVEL: i32 = 3;
@@ -31,12 +31,14 @@ pub(crate) struct Entries {
     irregular: Column,
     tags: BTreeMap<String, Column>,
     stats: BTreeMap<String, StatsColumns>,
+    #[serde(skip)]
+    stats_of_absent: OnceLock<Box<[ColumnStats]>>,
 }
 
 /// The statistics of one of the table's columns.
 #[derive(Debug, Serialize, Deserialize)]
 struct StatsColumns {
-    /// The three parts of a [`StatsText`].
+    /// The three parts of a [`StatsText`](stats::StatsText).
     texts: [Column; 3],
     #[serde(skip)]
     of_each: OnceLock<Box<[ColumnStats]>>,
@@ -149,6 +151,7 @@ impl Entries {
             irregular: irregular.compress(),
             tags: tags.into_iter().map(|(name, texts)| (name, texts.compress())).collect(),
             stats: all_stats.into_iter().map(|(name, texts)| (name, compress(texts))).collect(),
+            stats_of_absent: OnceLock::new(),
         }
     }
 
@@ -181,10 +184,44 @@ impl Entries {
         self.digests.texts().parse(index)
     }
 
-    /// What is known of `field` in each file. Nothing is in those that come after these.
+    /// What is known of `field` in each file.
     pub(crate) fn stats_of_each(&self, field: &Field) -> &[ColumnStats] {
-        let columns = self.stats.get(field.name());
-        columns.map_or(&[], |columns| columns.of_each.get_or_init(|| columns.parse(field)))
+        match self.stats.get(field.name()) {
+            Some(columns) => columns.of_each.get_or_init(|| self.parse(columns, field)),
+            None => self.stats_of_absent(),
+        }
+    }
+
+    fn parse(&self, columns: &StatsColumns, field: &Field) -> Box<[ColumnStats]> {
+        let texts = columns.texts.each_ref().map(Column::decompress);
+        let of_file = |index| match texts.each_ref().map(|texts| texts.get(index)) {
+            [None, None, None] => self.stats_of_absent()[index].clone(),
+            text => ColumnStats::parse(text, field.data_type()),
+        };
+        (0..self.rows.texts().ends.len()).map(of_file).collect()
+    }
+
+    /// For each file, what is known of a column that its statistics [do not name](stats).
+    fn stats_of_absent(&self) -> &[ColumnStats] {
+        self.stats_of_absent.get_or_init(|| {
+            let rows = self.rows.texts();
+            let mut each = vec![ColumnStats::default(); rows.ends.len()];
+            for StatsColumns { texts: [.., null_counts], .. } in self.stats.values() {
+                let counts = null_counts.decompress();
+                for index in (0..each.len()).filter(|&it| counts.get(it).is_some()) {
+                    each[index] = ColumnStats::of_nulls(rows.parse(index));
+                }
+                if each.iter().all(|it| it.null_count.is_some()) {
+                    break;
+                }
+            }
+            each.into()
+        })
+    }
+
+    fn total(&self, columns: &StatsColumns, field: &Field) -> ColumnStats {
+        let rows = (0..).map(|index| self.rows.texts().parse(index));
+        ColumnStats::total(self.parse(columns, field).into_iter().zip(rows))
     }
 
     /// The outline of each file, in a table whose time column is `time`.
@@ -203,16 +240,15 @@ impl Entries {
     /// What is known of `field` in all the files together.
     pub(crate) fn total_stats(&self, field: &Field) -> Option<&ColumnStats> {
         let columns = self.stats.get(field.name())?;
-        Some(columns.of_all.get_or_init(|| columns.total(field, &self.rows.decompress())))
+        Some(columns.of_all.get_or_init(|| self.total(columns, field)))
     }
 
     /// The first and the last time in all the files together, for each column whose bounds read as times.
     pub(crate) fn time_bounds(&self) -> BTreeMap<String, (i64, i64)> {
-        let rows = self.rows.decompress();
         let bounds = self.stats.iter().filter_map(|(name, columns)| {
             columns.texts[0].decompress().joined.ends_with("Z\"").then_some(())?;
             let field = Field::new(name, DataType::Timestamp(TimeUnit::Microsecond, None), true);
-            match columns.total(&field, &rows) {
+            match self.total(columns, &field) {
                 ColumnStats {
                     min: Some(Bound::Int(first)), max: Some(Bound::Int(last)), ..
                 } => Some((name.clone(), (first, last))),
@@ -241,19 +277,5 @@ impl Entries {
             stats: stats::join(file.rows, columns).expect(CHECKED),
             tags,
         }
-    }
-}
-
-impl StatsColumns {
-    fn total(&self, field: &Field, rows: &Texts) -> ColumnStats {
-        let each = self.parse(field).into_iter().chain(std::iter::repeat(Default::default()));
-        ColumnStats::total(each.zip((0..rows.ends.len()).map(|index| rows.parse(index))))
-    }
-
-    fn parse(&self, field: &Field) -> Box<[ColumnStats]> {
-        let texts = self.texts.each_ref().map(Column::decompress);
-        let count = texts.iter().map(|texts| texts.ends.len()).max().unwrap_or(0);
-        let text = |index| -> StatsText { texts.each_ref().map(|texts| texts.get(index)) };
-        (0..count).map(|index| ColumnStats::parse(text(index), field.data_type())).collect()
     }
 }

@@ -52,10 +52,7 @@ pub(crate) async fn fetch(
         return Ok(None);
     };
     // The key may have gained or lost columns since, which makes no difference if they are all NULL here.
-    let is_empty = |name: &String| {
-        let stats = table.schema.index_of(name).map(|it| file.column_stats(&table.schema, it));
-        stats.is_ok_and(|stats| stats.null_count.is_none_or(|nulls| nulls == file.rows))
-    };
+    let is_empty = |name: &String| file.is_all_null(table, name);
     let is_within = |a: &RowKey, b: &RowKey| {
         a.series.iter().all(|it| b.series.contains(it) || is_empty(it))
             && a.origins().iter().all(|it| b.origins().contains(it) || is_empty(it))

@@ -76,7 +76,7 @@ enum Entry {
 struct OwnEntry {
     add: Add,
     /// Parsed on first use, since a node that only writes never needs them.
-    columns: OnceLock<Box<[ColumnStats]>>,
+    columns: OnceLock<stats::Columns>,
 }
 
 impl std::fmt::Debug for Entry {
@@ -147,7 +147,9 @@ impl DataFile {
     pub fn column_stats(&self, schema: &Schema, index: usize) -> &ColumnStats {
         let known = match &self.entry {
             Entry::Own(own) => {
-                own.columns.get_or_init(|| stats::columns(&own.add.stats, schema)).get(index)
+                let parse =
+                    || stats::Columns::parse(&own.add.stats, schema, self.stats_of_absent());
+                Some(own.columns.get_or_init(parse).get(index))
             }
             Entry::Shared(entries, file) => {
                 schema.fields().get(index).and_then(|field| entries.stats_of_each(field).get(*file))
@@ -156,9 +158,16 @@ impl DataFile {
         known.unwrap_or(ColumnStats::UNKNOWN)
     }
 
-    /// What compaction has recorded of it, if it is sorted as `definition` asks.
+    /// Whether the ledger shows that none of its rows has a value in `column`, as when the `table` gained that later.
+    pub fn is_all_null(&self, table: &Definition, column: &str) -> bool {
+        let stats =
+            table.schema.fields().find(column).map(|it| self.column_stats(&table.schema, it.0));
+        stats.is_some_and(|stats| stats.null_count == Some(self.rows))
+    }
+
+    /// What compaction has recorded of it, if it [is sorted](Self::is_sorted_as) as `definition` asks.
     pub fn sorted_layout(&self, definition: &Definition) -> Option<SortedLayout> {
-        SortedLayout::from_tags(self.tags(), definition)
+        SortedLayout::of(self, definition)
     }
 
     /// The store's Last-Modified of a version by which all of its rows had been committed. A file
@@ -199,7 +208,7 @@ impl DataFile {
 
     /// The tags for a copy of it that lacks some of its rows.
     pub(crate) fn tags_for_copy(&self, definition: &Definition) -> BTreeMap<String, String> {
-        let mut tags = sorted_layout::inherited(self.tags(), definition);
+        let mut tags = sorted_layout::inherited(self, definition);
         tags.insert(COPY_OF.to_owned(), self.path().to_owned());
         tags
     }

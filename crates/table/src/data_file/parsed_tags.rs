@@ -5,7 +5,6 @@
 use std::sync::Arc;
 
 use super::{DataFile, FileChecksum, sorted_layout};
-use crate::Definition;
 use crate::series_copy::SeriesCopy;
 
 /// What the tags of a file say of how to read it.
@@ -29,10 +28,5 @@ impl DataFile {
                 slice_minutes: sorted_layout::slice_minutes(self.tags()),
             })
         })
-    }
-
-    /// Whether it is sorted as `definition` asks.
-    pub fn is_sorted_as(&self, definition: &Definition) -> bool {
-        sorted_layout::is_sorted_as(self.tags(), definition)
     }
 }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use super::FileTags;
+use super::{DataFile, FileTags};
 use crate::Definition;
 
 /// The series columns, a semicolon, and the time column. Each ascends, with NULLs first.
@@ -45,10 +45,8 @@ impl SortedLayout {
         tags.into_iter().filter_map(|(tag, value)| Some((tag.to_owned(), value?))).collect()
     }
 
-    pub(super) fn from_tags(tags: FileTags, definition: &Definition) -> Option<SortedLayout> {
-        if !is_sorted_as(tags, definition) {
-            return None;
-        }
+    pub(super) fn of(file: &DataFile, definition: &Definition) -> Option<SortedLayout> {
+        let tags = file.is_sorted_as(definition).then(|| file.tags())?;
         let hours = tags.get(HOURS).and_then(|hours| {
             let (start, end) = hours.split_once("..")?;
             Some(start.parse().ok()?..end.parse().ok()?)
@@ -60,16 +58,33 @@ impl SortedLayout {
     }
 }
 
-/// Whether the tag is [`sorted_by`]. That is asked of every file of a scan, so no text is made.
-pub(super) fn is_sorted_as(tags: FileTags, definition: &Definition) -> bool {
-    let options = &definition.options;
-    let time = tags.get(SORTED_BY).and_then(|tag| {
-        let after = |rest, (number, name): (usize, &String)| {
-            str::strip_prefix(rest, if number == 0 { "" } else { "," })?.strip_prefix(name.as_str())
-        };
-        options.series.iter().enumerate().try_fold(tag, after)?.strip_prefix(';')
-    });
-    time == Some(options.time_column.as_deref().unwrap_or_default())
+impl DataFile {
+    /// Whether it is sorted as `definition` asks. A column that is NULL throughout orders nothing, so it still is
+    /// after a new tag has joined the series, or a misspelt one has left it.
+    pub fn is_sorted_as(&self, definition: &Definition) -> bool {
+        let Some((theirs, time)) = self.sorted_by() else { return false };
+        let ours = definition.options.series.iter().map(String::as_str);
+        let orders = |name: &&str| !self.is_all_null(definition, name);
+        // This is asked of every file of a scan, and most need no look at their statistics.
+        time == definition.options.time_column.as_deref().unwrap_or_default()
+            && (theirs.clone().eq(ours.clone()) || theirs.filter(orders).eq(ours.filter(orders)))
+    }
+
+    /// The `table` with the series that its summaries and its copy were made for. Only with that do they come out
+    /// the same again.
+    pub(crate) fn table_as_summarised(&self, table: &Definition) -> Definition {
+        let mut table = table.clone();
+        if let Some((series, _)) = self.sorted_by() {
+            table.options.series = series.map(String::from).collect();
+        }
+        table
+    }
+
+    /// The series columns and the time column of [`SORTED_BY`].
+    fn sorted_by(&self) -> Option<(impl Iterator<Item = &str> + Clone, &str)> {
+        let (series, time) = self.tags().get(SORTED_BY)?.split_once(';')?;
+        Some((series.split_terminator(','), time))
+    }
 }
 
 pub(super) fn slice_minutes(tags: FileTags) -> Option<i64> {
@@ -91,10 +106,10 @@ pub(super) fn age_tags(tags: FileTags) -> Tags {
 }
 
 /// Those of a file's tags that also hold for a copy with fewer rows, in the same order.
-pub(super) fn inherited(tags: FileTags, definition: &Definition) -> Tags {
-    match SortedLayout::from_tags(tags, definition) {
+pub(super) fn inherited(file: &DataFile, definition: &Definition) -> Tags {
+    match SortedLayout::of(file, definition) {
         Some(sorted_layout) => sorted_layout.tags(definition),
-        None => age_tags(tags),
+        None => age_tags(file.tags()),
     }
 }
 

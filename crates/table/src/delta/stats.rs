@@ -2,6 +2,9 @@
 //!
 //! A bound that is stated is exact. One that JSON or another reader might bend is left out: NaN
 //! and the infinities, long strings, decimals, and years that do not have four digits.
+//!
+//! NULLs are counted in every column of a file, and always have been. So a column of which its statistics say
+//! nothing was added to the table later, and is NULL in all of its rows.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -41,6 +44,11 @@ pub struct ColumnStats {
 impl ColumnStats {
     pub(crate) const UNKNOWN: &ColumnStats =
         &ColumnStats { min: None, max: None, null_count: None };
+
+    /// Those of a column that is NULL in all of so many `rows`.
+    pub(crate) fn of_nulls(rows: u64) -> ColumnStats {
+        ColumnStats { min: None, max: None, null_count: Some(rows) }
+    }
 
     /// All the values of a column of integers or times.
     pub fn span(&self) -> Option<Range<i64>> {
@@ -166,11 +174,32 @@ pub(crate) fn rows(stats: &str) -> serde_json::Result<u64> {
     serde_json::from_str(stats).map(|count: Count| count.num_records)
 }
 
-/// The statistics of each column of `schema`. Whatever cannot be understood is unknown.
-pub(crate) fn columns(stats: &str, schema: &Schema) -> Box<[ColumnStats]> {
-    let texts = split(stats);
-    let text = |name: &String| texts.get(name).copied().unwrap_or_default();
-    schema.fields().iter().map(|it| ColumnStats::parse(text(it.name()), it.data_type())).collect()
+/// The statistics of one file, for a schema and for any that has more columns after those.
+pub(crate) struct Columns {
+    each: Box<[ColumnStats]>,
+    of_later: ColumnStats,
+}
+
+impl Columns {
+    /// Whatever cannot be understood is unknown. `of_absent` is what holds for a column that they do not name.
+    pub(crate) fn parse(stats: &str, schema: &Schema, of_absent: ColumnStats) -> Columns {
+        let mut texts = split(stats);
+        let counts_nulls = texts.values().any(|[.., null_count]| null_count.is_some());
+        let of_absent = if counts_nulls { of_absent } else { ColumnStats::default() };
+        let each = schema.fields().iter().map(|field| match texts.remove(field.name()) {
+            Some(text) => ColumnStats::parse(text, field.data_type()),
+            None => of_absent.clone(),
+        });
+        let each = each.collect();
+        Columns {
+            each,
+            of_later: if texts.is_empty() { of_absent } else { ColumnStats::default() },
+        }
+    }
+
+    pub(crate) fn get(&self, index: usize) -> &ColumnStats {
+        self.each.get(index).unwrap_or(&self.of_later)
+    }
 }
 
 /// What `stats` say of each column, by its name.
@@ -312,7 +341,7 @@ mod tests {
         let mut collector = Collector::new(batch.schema());
         (0..batch.num_rows()).for_each(|row| collector.push(&batch.slice(row, 1)));
         let ColumnStats { min, max, null_count } =
-            columns(&collector.finish(), &batch.schema())[0].clone();
+            Columns::parse(&collector.finish(), &batch.schema(), Default::default()).get(0).clone();
         assert_eq!(null_count, Some(batch.column(0).null_count() as u64));
         assert_eq!(min.is_some(), max.is_some());
         min.zip(max)
@@ -330,6 +359,21 @@ mod tests {
         assert_eq!(bounds(floats), Some((Float(0.1f32.into()), Float(0.3f32.into()))));
         let strings = StringArray::from(vec!["é", "", "z"]);
         assert_eq!(bounds(strings), Some((Text("".into()), Text("é".into()))));
+    }
+
+    #[test]
+    fn only_a_column_that_a_file_surely_lacks_is_taken_for_null() {
+        let field = |name: char| arrow::datatypes::Field::new(name, DataType::Int64, true);
+        let nulls = |stats: &str, names: &str| {
+            let schema = Schema::new(Vec::from_iter(names.chars().map(field)));
+            let columns = Columns::parse(stats, &schema, ColumnStats::of_nulls(3));
+            [0, 1, 2].map(|index| columns.get(index).null_count)
+        };
+        let stats = r#"{"numRecords":3,"minValues":{},"maxValues":{},"nullCount":{"a":0,"b":1}}"#;
+        assert_eq!(nulls(stats, "abc"), [Some(0), Some(1), Some(3)]);
+        assert_eq!(nulls(stats, "ab"), [Some(0), Some(1), Some(3)]);
+        assert_eq!(nulls(stats, "a"), [Some(0), None, None]);
+        assert_eq!(nulls(r#"{"numRecords":3}"#, "ab"), [None; 3]);
     }
 
     #[test]

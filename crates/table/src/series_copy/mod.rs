@@ -79,8 +79,8 @@ impl SeriesCopy {
     /// Whether `file` should have a copy, and none has been tried.
     pub fn is_due(file: &DataFile, table: &Definition) -> bool {
         file.rows >= LEAST_ROWS
-            && !table.options.series.is_empty()
             && file.tags().get(TAG).is_none()
+            && table.options.series.iter().any(|name| !file.is_all_null(table, name))
             && file.sorted_layout(table).is_some()
     }
 

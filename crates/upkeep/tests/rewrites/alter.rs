@@ -8,7 +8,7 @@ use arrow::array::{AsArray, RecordBatch};
 use arrow::datatypes::{DataType, Field, Int64Type};
 
 use crate::audit::Audit;
-use crate::farm::{Node, SENSOR_DATA, farm, rows, seconds};
+use crate::farm::{Node, SECOND, SENSOR_DATA, SPRING, farm, rows, rows_at, seconds};
 
 fn add_copy() -> Result<Alteration> {
     Alteration::default().add_column(&Field::new("copy", DataType::Int64, true))
@@ -81,5 +81,32 @@ async fn a_table_is_sorted_again_when_its_series_changes() -> Result<()> {
     let audit = Audit::of(&store);
     audit.assert_holds(0..10_000);
     assert!(audit.files.values().all(|rows| rows["sensor"].as_string::<i32>().iter().is_sorted()));
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_column_that_is_null_in_a_file_joins_and_leaves_the_series_without_a_rewrite()
+-> Result<()> {
+    // Large enough for a copy by series, which a table without a series does not have.
+    const ROWS: i64 = 300_000;
+    for series in ["", "sensor"] {
+        let options = [("time_column", "ts"), ("series", series)];
+        let (store, nodes) = farm(0, Profile::near(), 1, &options).await;
+        let mut node = Node::with_memory(&store, None, 640 << 20);
+        nodes[0].write(&rows_at(0..ROWS, |id| Some(SPRING + id * SECOND / 100))).await;
+        node.begin_upkeep();
+        node.until_tidy(seconds(3_600)).await;
+        let files = store.contents("tables/readings/data/");
+
+        let set = |to: &str| Alteration::default().set_option("series", Some(to));
+        let tag = Field::new("tag", DataType::Utf8, true);
+        let add = set(&format!("{series},tag")).add_column(&tag)?;
+        for alteration in [add, set(&format!("tag,{series}")), set(series)] {
+            node.tables.alter(&node.snapshot().await, alteration, None).await?;
+            assert_eq!(node.status().await.upkeep_pending, 0);
+            tokio::time::sleep(seconds(60)).await;
+        }
+        assert!(store.contents("tables/readings/data/") == files);
+    }
     Ok(())
 }

@@ -317,17 +317,17 @@ impl<'a> Coverer<'a> {
         may_go_by_bands: &dyn Fn(&[&String]) -> bool,
     ) -> Result<(), String> {
         let manifest = &source.manifest;
-        let (readings, dimensions): (Vec<_>, Vec<_>) =
-            self.needs.dimensions.iter().partition(|&it| {
-                let decided = self.needs.uses.get(it).zip(manifest.bands.get(it));
-                !manifest.dimensions.contains(it)
-                    && decided.is_some_and(|(uses, bands)| {
-                        uses.limits.is_empty() && uses.is_decided_by(bands)
-                    })
-            });
+        let needed = source.without_empty(self.snapshot, &self.needs.dimensions);
+        let (readings, dimensions): (Vec<_>, Vec<_>) = needed.iter().copied().partition(|&it| {
+            let decided = self.needs.uses.get(it).zip(manifest.bands.get(it));
+            !manifest.dimensions.contains(it)
+                && decided.is_some_and(|(uses, bands)| {
+                    uses.limits.is_empty() && uses.is_decided_by(bands)
+                })
+        });
         match manifest.has_latest_by_band && may_go_by_bands(&readings) {
             true => manifest.width_for(dimensions.iter().copied())?,
-            false => manifest.width_for(&self.needs.dimensions)?,
+            false => manifest.width_for(needed)?,
         };
         if !manifest.has_latest_by(dimensions) {
             return Err("its latest rows are not kept by counters".to_owned());

@@ -225,8 +225,9 @@ impl Chooser<'_> {
         if let Some(column) = manifest.unmeasured.iter().find(is_measured) {
             return Err(format!("{column} was part of the series"));
         }
+        let needed = source.without_empty(self.snapshot, &self.needs.dimensions);
         let (dimensions, readings): (Vec<_>, Vec<_>) =
-            self.needs.dimensions.iter().partition(|it| manifest.dimensions.contains(it));
+            needed.into_iter().partition(|it| manifest.dimensions.contains(it));
         let mut adequate = Vec::new();
         if let ([column], true) = (&readings[..], self.may_use_histograms) {
             let is_of_time = |state: &State| state.source() == Some(&self.needs.time);

@@ -21,7 +21,7 @@ pub(super) fn add_series(
 ) {
     let table = snapshot.definition();
     for name in &table.options.series {
-        let can_give = |it: &Summarised| it.is_a_file() || it.manifest.dimensions.contains(name);
+        let can_give = |it: &Summarised| it.is_a_file() || it.manifest.width_for([name]).is_ok();
         if !dimensions.contains(name)
             && members.iter().all(can_give)
             && table.schema.field_with_name(name).is_ok_and(|it| can_be_a_dimension(it.data_type()))

@@ -79,7 +79,7 @@ impl MergePlan {
         let time_column = members[0].manifest.time_column.clone();
         let orders = manifests().map(|it| &it.dimensions[..]);
         let mut dimensions = with_series_earliest(orders, &definition.options.series).to_vec();
-        dimensions.retain(|name| manifests().all(|it| it.dimensions.contains(name)));
+        dimensions.retain(|name| manifests().all(|it| it.width_for([name]).is_ok()));
         from_rows::add_series(&mut dimensions, snapshot, members);
         let mut unmeasured: Vec<_> = manifests().flat_map(|it| it.unmeasured.clone()).collect();
         unmeasured.sort();

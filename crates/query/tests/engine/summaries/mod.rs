@@ -12,6 +12,7 @@ mod limits;
 mod many_files;
 mod many_series;
 mod mixed;
+mod new_tags;
 mod offsets;
 mod old_tables;
 mod one_series;

@@ -20,7 +20,7 @@ const UNBOUNDED: [&str; 5] = [
 ];
 
 /// The node that has written and packed so many `files`, of which it takes 16 to be recent.
-async fn old_farm(files: i64) -> Node {
+pub(super) async fn old_farm(files: i64) -> Node {
     let node = Node::start(&store());
     node.tables.list_at_most(16);
     create_farm(&node).await;
@@ -55,7 +55,7 @@ fn closed_packs(node: &Node) -> Vec<String> {
 }
 
 /// How often `reader` has fetched the manifest of the oldest files, and the members of a closed pack.
-fn count_fetches(reader: &Node) -> impl Fn() -> [usize; 2] + use<> {
+pub(super) fn count_fetches(reader: &Node) -> impl Fn() -> [usize; 2] + use<> {
     let manifests = reader.store.contents("manifests/readings/").into_iter();
     let oldest = manifests.max_by_key(|it| it.1.len()).unwrap().0;
     let counts = Arc::new([AtomicUsize::new(0), AtomicUsize::new(0)]);

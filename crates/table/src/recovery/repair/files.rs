@@ -181,7 +181,7 @@ impl Inspector {
                 };
                 let recompute = || async {
                     let rows = Box::pin(self.bytes(&Needed::rows(file))).await?;
-                    let definition = definition.clone();
+                    let definition = file.table_as_summarised(definition);
                     let summarise = move || summariser.summarise(&definition, rows?);
                     Result::Ok(env.compute(summarise).await.map_or_else(Vec::new, |it| it.parts))
                 };
@@ -191,7 +191,7 @@ impl Inspector {
             Role::Copy(file, _) => {
                 let Some((definition, _)) = summaries else { return Ok(None) };
                 let rows = Box::pin(self.bytes(&Needed::rows(file))).await?;
-                let (file, table) = (file.clone(), definition.clone());
+                let (file, table) = (file.clone(), file.table_as_summarised(definition));
                 let build = move || SeriesCopy::build(&Contents::check(file, rows?).ok()?, &table);
                 let copy = env.compute(build).await.map(|(_, bytes)| bytes);
                 copy.filter(is_original).map(|bytes| (bytes, Source::Recomputed))

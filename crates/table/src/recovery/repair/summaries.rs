@@ -37,7 +37,8 @@ impl Tables {
         let bytes = MEMORY_PER_FILE_BYTE * file.size_bytes as usize;
         let _workspace = self.memory().workspace(bucket.env(), bytes).await;
         let Ok(rows) = Needed::rows(file).read(bucket, &file.key).await? else { return Ok(false) };
-        let (definition, mut parts, mut copy) = (snapshot.definition(), Vec::new(), None);
+        let definition = &file.table_as_summarised(snapshot.definition());
+        let (mut parts, mut copy) = (Vec::new(), None);
         if lost.iter().any(|it| matches!(it.role, Role::Summary(..))) {
             let summaries =
                 table.summarise(definition, file.rows, rows.clone(), Priority::Low).await;
