@@ -27,7 +27,7 @@ const LONG_STREAK: u64 = 32;
 /// A steady writer among many reads this many versions one or two at a time before it starts to read further ahead.
 const READ_SPARINGLY: u64 = 6;
 /// A writer leaves room in each compact header for half as many commit results again as the fullest recent version
-/// had, and at least for this many. That estimate falls by one for each version that it reads.
+/// had, and at least for this many. That estimate falls by a quarter for each version that it reads.
 const LEAST_EXPECTED_RESULTS: usize = 32;
 const RETRY: Duration = Duration::from_millis(500);
 
@@ -202,7 +202,7 @@ impl Follower<'_> {
         }
         let entries = ledger.read_compact_headers((from, most), lease.node(), *expected).await?;
         for (_, results) in &entries {
-            *expected = (*expected - 1).max(results + results / 2).max(LEAST_EXPECTED_RESULTS);
+            *expected = (*expected * 3 / 4).max(results + results / 2).max(LEAST_EXPECTED_RESULTS);
         }
         Ok(entries.into_iter().map(|(entry, _)| entry).collect())
     }
