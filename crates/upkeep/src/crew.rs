@@ -32,7 +32,11 @@ impl Crew {
 
     /// Whether so many `tasks` are better shared than done on this node.
     pub(crate) fn is_worth_waking_for(&self, tasks: usize) -> bool {
-        self.size() > 1 && tasks > MOST_TASKS_HERE
+        self.has_others() && tasks > MOST_TASKS_HERE
+    }
+
+    pub(crate) fn has_others(&self) -> bool {
+        self.size() > 1
     }
 
     /// Runs so many `tasks` of `plan`, and returns the result of each. Both travel as JSON.

@@ -30,7 +30,9 @@ const MERGE_BYTES_PER_THREAD: u64 = 8 << 20;
 /// busy would never tidy its tables.
 const LONGEST_WAIT_FOR_ROOM: Duration = Duration::from_secs(5);
 const ROOM_POLL: Duration = Duration::from_millis(50);
-const LIGHT_MERGES_AT_ONCE: usize = 2;
+/// They mostly wait for the store. One counts twice if its writer takes more than this part of the node.
+const LIGHT_MERGES_AT_ONCE: usize = 4;
+const NARROW_TABLE_PART: usize = 32;
 /// Every table may have a heavy merge waiting, and the snapshot of a wide one takes megabytes. So one whose
 /// writer may take this part of the node is read again when its turn has come, and not kept until then.
 const WIDE_TABLE_PART: usize = 8;
@@ -115,12 +117,17 @@ impl Merger {
 
     /// Does `merge`, whose inputs were live in `snapshot`.
     pub(super) async fn run(&self, snapshot: &Snapshot, merge: &Merge) -> Result<Ending> {
-        self.run_in(self.turn(merge), snapshot, merge).await
+        let narrow_bytes = self.tables().memory().limit_bytes() / NARROW_TABLE_PART;
+        let is_narrow = snapshot.definition().writer_overhead_bytes() <= narrow_bytes;
+        self.run_in(self.turn(merge, is_narrow), snapshot, merge).await
     }
 
-    async fn turn(&self, merge: &Merge) -> SemaphorePermit<'_> {
-        let turns = if merge.is_heavy(self.sizes()) { &self.0.heavy } else { &self.0.light };
-        turns.acquire().await.expect("the semaphore is never closed")
+    async fn turn(&self, merge: &Merge, is_narrow: bool) -> SemaphorePermit<'_> {
+        if merge.is_heavy(self.sizes()) {
+            return self.heavy_turn().await;
+        }
+        let turns = if is_narrow { 1 } else { 2 };
+        self.0.light.acquire_many(turns).await.expect("the semaphore is never closed")
     }
 
     pub(super) async fn heavy_turn(&self) -> SemaphorePermit<'_> {
@@ -176,16 +183,20 @@ impl Merger {
         }
     }
 
+    /// Whether a snapshot of this table is too large to keep while a merge waits.
+    pub(super) fn is_wide(&self, table: &Definition) -> bool {
+        table.writer_overhead_bytes() > self.tables().memory().limit_bytes() / WIDE_TABLE_PART
+    }
+
     /// Like [`Merger::run`], for a merge that was planned some time ago or somewhere else.
     pub(super) async fn run_afresh(&self, table: &TableName, merge: &Merge) -> Result<Ending> {
         let run = async {
             let snapshot = self.tables().snapshot_for_upkeep(table).await?;
-            let wide_bytes = self.tables().memory().limit_bytes() / WIDE_TABLE_PART;
-            if snapshot.definition().writer_overhead_bytes() <= wide_bytes {
+            if !self.is_wide(snapshot.definition()) {
                 return self.run(&snapshot, merge).await;
             }
             drop(snapshot);
-            let turn = self.turn(merge).await;
+            let turn = self.turn(merge, false).await;
             self.run_in(ready(turn), &self.tables().snapshot_for_upkeep(table).await?, merge).await
         };
         match run.await {

@@ -6,9 +6,9 @@
 //! bears on safety: the table checks that the rows are the same, and its ledger lets only one merge
 //! have any file.
 //!
-//! The node that tends a table does the light merges itself, as they come. Heavy ones go on beside
-//! those, so the tail of tiny files stays short meanwhile. Only a backlog is handed
-//! to the swarm, as a job that gives way to queries. A large write can be sorted [on its way in](load).
+//! The node that tends a table does the light merges itself, as they come, which keeps the [tail] of tiny files
+//! short. Heavy ones go on beside those. They are handed to the swarm, as a job that gives way to queries, only if
+//! they are a backlog or the tail needs the link. A large write can be sorted [on its way in](load).
 
 mod buffer;
 mod cut;
@@ -20,6 +20,7 @@ mod policy;
 mod rewriter;
 mod sorter;
 mod span;
+mod tail;
 #[cfg(test)]
 mod tests;
 
@@ -31,7 +32,6 @@ use apiary_swarm::Member;
 use apiary_swarm::jobs::Jobs;
 use apiary_table::{Definition, Error, Result, Snapshot, TableName};
 use futures::future::BoxFuture;
-use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 
@@ -40,15 +40,13 @@ pub use self::merger::Merger;
 use self::merger::{Backlog, Ending};
 use self::policy::LeftOut;
 pub use self::span::is_in_a_cell;
+use self::tail::Tail;
 use crate::crew::Crew;
 use crate::{Round, UpkeepTask};
 
 const PACE: Duration = Duration::from_millis(500);
 /// How often to look again while merges are waiting for their time, or are under way.
 const WHILE_WAITING: Duration = Duration::from_secs(2);
-const LIGHT_MERGES_PER_ROUND: usize = 8;
-/// More light merges than this are a backlog, of which the rest are treated as heavy ones.
-const MOST_LIGHT_MERGES_HERE: usize = 4 * LIGHT_MERGES_PER_ROUND;
 const AFTER_HEAVY_FAILURE: Duration = Duration::from_secs(15);
 /// How long a damaged file is left out of merges. Somebody may put a good copy in its place.
 const AFTER_DAMAGE: Duration = Duration::from_secs(10 * 60);
@@ -76,6 +74,7 @@ struct Desk {
     heavy: Option<Task<Vec<Ending>>>,
     /// The inputs of the heavy merges that are under way.
     taken: BTreeSet<String>,
+    tail: Tail,
     /// The files that cannot be read, and when to try each again.
     damaged: BTreeMap<String, Moment>,
     overtaken_at: Option<Moment>,
@@ -110,6 +109,7 @@ impl Compactor {
         });
         let left_out = LeftOut {
             taken: desk.taken.clone(),
+            merging: desk.tail.inputs(),
             young: young.map(|file| file.key.clone()).collect(),
             damaged: desk.damaged.keys().cloned().collect(),
             reserved,
@@ -123,21 +123,21 @@ impl Compactor {
             (due, is_tidy)
         };
         let (due, is_tidy) = env.compute(plan).await;
-        let (mut heavy, mut light): (Vec<_>, Vec<_>) =
-            due.into_iter().partition(|it| it.is_heavy(sizes));
-        heavy.extend(light.drain(MOST_LIGHT_MERGES_HERE.min(light.len())..));
-
+        let mut heavy = desk.tail.begin(self, snapshot, due, desk.heavy.is_some());
+        let is_rushed = desk.tail.is_rushed() && !merger.is_wide(snapshot.definition());
         if desk.heavy.is_none() && !heavy.is_empty() {
             heavy.truncate(self.crew.capacity());
             desk.taken = heavy.iter().flat_map(|merge| merge.inputs.clone()).collect();
             let backlog = Backlog { table: snapshot.name().clone(), merges: heavy };
-            desk.heavy = Some(bucket.spawn(clear(backlog, self.crew.clone(), merger.clone())));
+            let is_shared = self.crew.is_worth_waking_for(backlog.merges.len())
+                || is_rushed && self.crew.has_others();
+            let clear = clear(backlog, is_shared, self.crew.clone(), merger.clone());
+            desk.heavy = Some(bucket.spawn(clear));
         }
-        light.truncate(LIGHT_MERGES_PER_ROUND);
-        for ending in join_all(light.iter().map(|merge| merger.run(snapshot, merge))).await {
-            desk.note(ending?, env.now());
+        if !is_rushed {
+            desk.tail.finish_here().await?.into_iter().for_each(|it| desk.note(it, env.now()));
         }
-        Ok(match is_tidy && desk.heavy.is_none() {
+        Ok(match is_tidy && desk.heavy.is_none() && desk.tail.is_idle() {
             true => desk.damaged.values().min().map(|&until| until.max(env.now()) - env.now()),
             false => Some(WHILE_WAITING),
         })
@@ -151,19 +151,23 @@ impl UpkeepTask for Compactor {
 
     fn tend<'a>(&'a self, table: &'a TableName) -> BoxFuture<'a, Result<Round>> {
         Box::pin(async move {
+            let env = self.crew.member.bucket().env();
             let mut desk = self.desks.lock().remove(table).unwrap_or_default();
             // Before the snapshot is taken, so that it shows all that they did.
             if let Some(heavy) = desk.heavy.take_if(|heavy| heavy.is_finished()) {
                 desk.taken.clear();
                 for ending in heavy.await {
-                    desk.note(ending, self.crew.member.bucket().env().now());
+                    desk.note(ending, env.now());
                 }
             }
-            let at_latest = match self.merger.tables().snapshot_for_upkeep(table).await {
-                Ok(snapshot) => self.round(&snapshot, &mut desk).await,
-                Err(Error::NotFound(_)) => Ok(None),
-                Err(error) => Err(error),
+            let round = async {
+                desk.tail.ended().await?.into_iter().for_each(|it| desk.note(it, env.now()));
+                match self.merger.tables().snapshot_for_upkeep(table).await {
+                    Err(Error::NotFound(_)) => Ok(None),
+                    snapshot => self.round(&snapshot?, &mut desk).await,
+                }
             };
+            let at_latest = round.await;
             if !matches!(at_latest, Ok(None)) {
                 self.desks.lock().insert(table.clone(), desk);
             }
@@ -185,9 +189,9 @@ impl Desk {
 }
 
 /// Sees merges through. Whatever is left undone is planned again.
-async fn clear(backlog: Backlog, crew: Crew, merger: Merger) -> Vec<Ending> {
+async fn clear(backlog: Backlog, is_shared: bool, crew: Crew, merger: Merger) -> Vec<Ending> {
     let Backlog { table, merges } = &backlog;
-    let outcome = match crew.is_worth_waking_for(merges.len()) {
+    let outcome = match is_shared {
         true => crew.share(format!("compaction of {table}"), &backlog, merges.len()).await,
         false => {
             // Each merge has its turn as soon as the one before has only its commit to wait for.

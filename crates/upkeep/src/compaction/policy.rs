@@ -32,11 +32,13 @@ use serde::{Deserialize, Serialize};
 use super::cut::Cut;
 use super::span::{self, Span};
 
-const FAN_IN: usize = 16;
+pub(super) const FAN_IN: usize = 16;
 const LAST_LEVEL: u8 = 5;
 /// From this level on, rows span enough time for their density to be known.
 const FIRST_CUT_LEVEL: u8 = 3;
 const MOST_INPUTS: usize = 1_024;
+/// A light merge takes about as long for this many tiny files as for a few, since it mostly waits for the store.
+const MOST_LIGHT_INPUTS: usize = 4 * FAN_IN;
 /// Few, because the merging of new rows waits for them.
 const OUTDATED_AT_ONCE: usize = 8;
 
@@ -139,11 +141,14 @@ pub(super) struct Merge {
     pub(super) inputs: Vec<String>,
     pub(super) cut: Cut,
     pub(super) weight_bytes: u64,
+    /// Whether its inputs are of the trickle in level 0.
+    #[serde(skip)]
+    pub(super) is_of_tail: bool,
 }
 
 impl Merge {
     pub(super) fn is_heavy(&self, sizes: Sizes) -> bool {
-        let fetches = self.inputs.len().saturating_sub(4 * FAN_IN) as u64;
+        let fetches = self.inputs.len().saturating_sub(MOST_LIGHT_INPUTS) as u64;
         self.weight_bytes + fetches * BYTES_PER_FETCH >= sizes.heavy_bytes()
     }
 }
@@ -187,6 +192,8 @@ struct Planner<'a> {
 pub(super) struct LeftOut {
     /// The inputs of the heavy merges that are under way.
     pub(super) taken: BTreeSet<String>,
+    /// Those of the light ones, and of those of the tail. Neither has most of any cell.
+    pub(super) merging: BTreeSet<String>,
     /// New files whose rows may yet be corrected.
     pub(super) young: BTreeSet<String>,
     pub(super) damaged: BTreeSet<String>,
@@ -228,6 +235,7 @@ pub(super) fn plan(
 
     items.retain(|item| !left_out.damaged.contains(&item.file.key));
     items.retain(|item| !left_out.reserved.contains(&item.file.key));
+    items.retain(|item| !left_out.merging.contains(&item.file.key));
     let has_retention = snapshot.definition().options.retention.is_some();
     let hiding_nan = snapshot.files_that_may_hide_nan();
     let is_outdated = |it: &Item| {
@@ -321,6 +329,10 @@ impl<'a> Item<'a> {
         self.level == 0 && self.weight_bytes >= sizes.bulk_bytes()
     }
 
+    fn is_of_tail(&self, sizes: Sizes) -> bool {
+        self.level == 0 && !self.is_bulk(sizes) && self.file.committed_by_ms().is_none()
+    }
+
     /// Whether a [large write](super::load) made it, and no compaction.
     fn was_written_sorted(&self) -> bool {
         self.level > 0 && self.file.committed_by_ms().is_none()
@@ -396,9 +408,15 @@ impl Planner<'_> {
             return;
         }
         // A merge that loses one input loses all its work, and the next would be larger and slower still.
-        // So while the table is busy, a tail that has grown is merged in parts that succeed separately.
-        let parts =
-            if self.is_quiet || items.len() > MOST_INPUTS { 1 } else { items.len() / FAN_IN };
+        // So while the table is busy, a tail that has grown is merged in parts that succeed separately. They are
+        // as few as can all be light.
+        let light_parts = (weight(items) as usize)
+            .div_ceil(self.sizes.heavy_bytes() as usize * 3 / 4)
+            .max(items.len().div_ceil(MOST_LIGHT_INPUTS));
+        let parts = match self.is_quiet || items.len() > MOST_INPUTS {
+            true => 1,
+            false => light_parts.min(items.len() / FAN_IN),
+        };
         for part in items.chunks(items.len().div_ceil(parts)) {
             self.pack(part).into_iter().for_each(|group| self.merge(group, None));
         }
@@ -614,6 +632,7 @@ impl Planner<'_> {
             Cut::Eras
         });
         let inputs = items.iter().map(|item| item.file.key.clone()).collect();
-        self.merges.push(Merge { inputs, cut, weight_bytes });
+        let is_of_tail = items.iter().all(|it| it.is_of_tail(self.sizes));
+        self.merges.push(Merge { inputs, cut, weight_bytes, is_of_tail });
     }
 }

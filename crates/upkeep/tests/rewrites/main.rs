@@ -14,4 +14,5 @@ mod loads;
 mod many_tables;
 mod packs;
 mod retention;
+mod rush;
 mod upkeep_owners;

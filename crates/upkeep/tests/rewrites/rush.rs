@@ -1,0 +1,48 @@
+//! Writers whose every batch is a file. `--nocapture` prints the figures.
+
+use std::time::Duration;
+
+use apiary_bucket::sim::{Profile, SimStore};
+use futures::future::join_all;
+use tokio::time::sleep;
+
+use crate::farm::{Node, SECOND, SENSOR_DATA, SPRING, farm, rows_at, seconds};
+
+const WRITERS: i64 = 60;
+/// Just too many to travel in a commit request.
+const ROWS: i64 = 2_200;
+const SECONDS: i64 = 40;
+
+async fn board(store: &SimStore) -> Node {
+    let mut node = Node::with_memory(store, None, 576 << 20);
+    node.member.joined().await;
+    node.begin_upkeep();
+    node
+}
+
+#[tokio::test(start_paused = true)]
+async fn sixty_files_a_second_leave_a_tail_of_a_few_seconds() {
+    let (store, watchers) = farm(1, Profile::rural(), 1, SENSOR_DATA).await;
+    let nodes = join_all((0..WRITERS).map(|_| board(&store))).await;
+    sleep(seconds(60)).await;
+    let writes = (0..WRITERS * SECONDS).map(async |batch| {
+        sleep(Duration::from_secs_f64(batch as f64 / WRITERS as f64)).await;
+        let time = |id| Some(SPRING + id * SECOND / (WRITERS * ROWS));
+        nodes[(batch % WRITERS) as usize]
+            .write(&rows_at(batch * ROWS..(batch + 1) * ROWS, time))
+            .await
+    });
+    let watch = async {
+        let mut files = Vec::new();
+        for _ in 0..SECONDS / 2 {
+            sleep(seconds(2)).await;
+            files.push(watchers[0].snapshot().await.files().len());
+        }
+        files
+    };
+    let (_, files) = tokio::join!(join_all(writes), watch);
+    println!("live files: {files:?}");
+    assert!(files.iter().any(|&it| it > WRITERS as usize), "the batches were not files");
+    assert!(files[files.len() / 2..].iter().all(|&it| it < 400), "{files:?}");
+    assert_eq!(watchers[0].snapshot().await.rows(), (WRITERS * SECONDS * ROWS) as u64);
+}
