@@ -221,8 +221,9 @@ fn all_summarised<'a>(
 }
 
 fn summarised<'a>(snapshot: &'a Snapshot, member: &'a Member) -> Option<Summarised<'a>> {
-    match member {
+    let source = match member {
         Member::File(key) => Summarised::any_file(snapshot.file(key)?, snapshot.definition()),
         Member::Pack(pack) => Summarised::pack(pack, snapshot.definition()),
-    }
+    };
+    Some(source?.with_empty_series(snapshot))
 }

@@ -31,6 +31,7 @@ pub use self::retention::Ageing;
 pub(crate) use self::tally::Tally;
 pub(crate) use self::turns::{Party, claim_of, hold_floor};
 pub(crate) use self::upload::Upload;
+use crate::collect::pin::PIN_AFTER;
 use crate::commit::Writer;
 use crate::commit::commit_request::{Operation, Reason, Request};
 use crate::data_file::{Encoded, FileBuilder};
@@ -123,7 +124,7 @@ impl Swapper {
         let mut encoded: Encoded = env.compute(|| file.finish()).await?;
         encoded.tags.extend(tags);
         crate::data_file::presence::forget_unless_new(&mut encoded.tags);
-        let (origin, pin) = self.table.begin_upload(&self.writer).await?;
+        let (origin, pin) = self.table.begin_upload(&self.writer, PIN_AFTER).await?;
         let mut add = encoded.name(bucket, origin);
 
         let file = Arc::new(DataFile::new(&ledger.table, add.clone())?);

@@ -15,4 +15,5 @@ mod many_tables;
 mod open_packs;
 mod packs;
 mod retention;
+mod rush;
 mod upkeep_owners;
