@@ -16,12 +16,14 @@ use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 
 use super::attempt::Means;
-use super::late::{Action, By, Scene, Seen, SeenRelay, Standing, TIMINGS};
-use super::parts::Helper;
+use super::late::Action;
+use super::parts::PartMaker;
 use super::rounds::{Deal, Dealt};
+use super::scene::{By, Scene, Seen, SeenRelay, Standing};
 use super::tally::Tally;
 use super::task::{Change, DEATHS_BEFORE_QUARANTINE, Interest};
 use super::task_permits::Need;
+use super::timings::TIMINGS;
 use super::view::Pace;
 use super::work::Work;
 use super::{Kind, Results, TaskId};
@@ -192,7 +194,7 @@ impl Work {
         let (view, roster) = (&self.view, self.worker.member.roster());
         let (mut deals, mut sites) = (BTreeMap::<_, Vec<_>>::new(), BTreeMap::new());
         for (at, deal) in view.rounds.deals() {
-            deals.entry(deal.task).or_default().push((at, deal.to));
+            deals.entry(deal.task).or_default().push((at, deal));
         }
         // A board that has restarted does the tasks of its old id.
         let places = BTreeSet::from_iter(roster.alive().map(Node::place));
@@ -274,7 +276,7 @@ impl Work {
 
     /// Does what the rounds deal this node, until this is dropped.
     pub(super) async fn take_deals(&self) {
-        let helper = &Helper::new(&self.view, self.name);
+        let maker = &PartMaker::new(&self.view, self.name);
         let take = |(_, deal): Dealt| async move {
             if self.view.job.placement.owner(deal.task) == Some(self.name) {
                 self.view.reports.note_watched();
@@ -282,7 +284,7 @@ impl Work {
             tokio::select! {
                 biased;
                 () = self.view.until(deal.task, |state| state.ending.is_some()) => {}
-                _ = async { tokio::join!(biased; helper.help(&deal), self.take(&deal)) } => {}
+                _ = async { tokio::join!(biased; maker.help(&deal), self.take(&deal)) } => {}
             }
         };
         let take = self.view.rounds.each().for_each_concurrent(None, take).boxed();

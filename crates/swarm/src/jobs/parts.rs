@@ -23,10 +23,10 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::Semaphore;
 
 use super::board::Board;
-use super::late::TIMINGS;
 use super::reports::{Doing, time_to_fetch};
 use super::rounds::{Deal, Round};
 use super::task::{Interest, Output};
+use super::timings::TIMINGS;
 use super::view::{Pace, View};
 use super::{Assignment, Fault, TaskId};
 use crate::NodeId;
@@ -165,7 +165,7 @@ async fn result_of(
 }
 
 /// One node's work on the parts of others' tasks.
-pub(super) struct Helper<'a> {
+pub(super) struct PartMaker<'a> {
     view: &'a View,
     name: NodeId,
     /// Everyone who needs a part reads the same result, so it is made once.
@@ -173,9 +173,9 @@ pub(super) struct Helper<'a> {
     turns: Semaphore,
 }
 
-impl<'a> Helper<'a> {
-    pub(super) fn new(view: &'a View, name: NodeId) -> Helper<'a> {
-        Helper { view, name, begun: Mutex::default(), turns: Semaphore::new(PARTS_AT_ONCE) }
+impl<'a> PartMaker<'a> {
+    pub(super) fn new(view: &'a View, name: NodeId) -> PartMaker<'a> {
+        PartMaker { view, name, begun: Mutex::default(), turns: Semaphore::new(PARTS_AT_ONCE) }
     }
 
     /// Does the parts that `deal` gives this node. The caller drops this if the task has ended.
@@ -198,6 +198,9 @@ impl<'a> Helper<'a> {
         let (task, is_urgent) = (deal.task, deal.beside.get(&part.number) == Some(&self.name));
         let (view, env) = (self.view, self.view.bucket.env());
         let key = view.job.key().part(view.job.nonce, task, part.number);
+        if is_urgent && view.bucket.has(&key).await == Ok(true) {
+            return;
+        }
         let _turn = self.turns.acquire().await;
         let _reported = view.reports.take_part_in_hand();
         if let Some(inputs) = view.inputs(task, Pace::Eager).await

@@ -40,9 +40,11 @@ const MOST_GETS_PER_SECOND: f64 = 2_500.0;
 const BUSTLE_FADES_IN: Duration = Duration::from_secs(1);
 /// That count is too low at the start of a run of jobs, so they are also counted over this time.
 const SURGE_FADES_IN: Duration = Duration::from_millis(250);
-/// Hundreds go by this time instead, but for any changes at once beyond so many.
+/// Hundreds go by this time instead, and keep to less, since their jobs last long.
 const HABIT_FADES_IN: Duration = Duration::from_secs(10);
-const BURST: f64 = 3.0;
+const GETS_PER_SECOND_OF_MANY: f64 = 2_000.0;
+/// But a poll takes about four GETs however many changes it finds, so they need never be slower than this.
+const SLOWEST_POLL_PER_NODE: Duration = Duration::from_micros(1_100);
 
 /// When a node that is at its slowest polls next. Its `place`, between 0 and 1, spreads the swarm's polls
 /// as thinly as those of one that is awake.
@@ -130,13 +132,16 @@ impl Changes {
             return SLOWEST;
         };
         let awake = widest.size(roster) as u32;
-        // Hundreds poll so seldom that a few changes together would pass for a run, and hold up the very jobs that they are.
-        let changes = match awake > MANY {
-            true => self.faded(self.habit, HABIT_FADES_IN, now).max(self.bustle(now) - BURST),
-            false => self.expected_rate(now),
+        let within = |gets_per_second: f64, changes: f64| {
+            let polls_to_spare = gets_per_second / f64::from(awake) - changes;
+            Duration::try_from_secs_f64(polls_to_spare.recip()).unwrap_or(SLOWEST)
         };
-        let polls_to_spare = MOST_GETS_PER_SECOND / f64::from(awake) - changes;
-        let affordable = Duration::try_from_secs_f64(polls_to_spare.recip()).unwrap_or(SLOWEST);
+        // Hundreds poll so seldom that a few changes together would pass for a run, and hold up the very jobs that they are.
+        let affordable = match awake > MANY {
+            true => within(GETS_PER_SECOND_OF_MANY, self.faded(self.habit, HABIT_FADES_IN, now))
+                .min(SLOWEST_POLL_PER_NODE * awake),
+            false => within(MOST_GETS_PER_SECOND, self.expected_rate(now)),
+        };
         let fastest = FASTEST.max(POLL_PER_NODE * awake).max(affordable);
         let lull_per_poll =
             if awake > MANY && !is_any_open { LULL_PER_POLL_OF_MANY } else { LULL_PER_POLL };

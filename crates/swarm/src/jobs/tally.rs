@@ -10,7 +10,8 @@ use apiary_bucket::Moment;
 use serde::{Deserialize, Serialize};
 
 use super::TaskId;
-use super::late::{Standing, TIMINGS};
+use super::scene::Standing;
+use super::timings::TIMINGS;
 use super::view::View;
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]

@@ -17,11 +17,12 @@ use parking_lot::Mutex;
 
 use super::budget::{FOR_FIRST_HOLDER, FOR_LATER_HOLDER};
 use super::job::{Job, Verdict};
-use super::late::{By, Standing, TIMINGS};
 use super::manifest::Manifest;
 use super::reports::Reports;
 use super::rounds::Rounds;
+use super::scene::{By, Standing};
 use super::task::{Cursor, Ending, Interest, State};
+use super::timings::TIMINGS;
 use super::worker::back_off;
 use super::{AttemptState, Failure, Input, Plan, Results, TaskId};
 use crate::NodeId;

@@ -4,7 +4,8 @@
 //! for, and those that it *adopts*. A task keeps gaining adopters while its job lasts, so
 //! it is found even if all of its named nodes die, yet each node adopts at a rate that does not grow
 //! with the swarm. The node at which a client waits adopts everything at once, so a query never waits
-//! for a sleeping swarm to do what that node could have done meanwhile.
+//! for a sleeping swarm to do what that node could have done meanwhile. In a [wide](super::job::Job::is_wide) stage all this
+//! begins for a task only when a [round](super::rounds) has named it.
 //!
 //! Standing by is one rule: *if a task's attempts have not changed for long enough, make one.* That
 //! is work stealing when there is no attempt, speculative execution when there is a slow one, and
@@ -32,10 +33,10 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 use super::attempt::{Means, PendingHold, Run};
 use super::budget::{FOR_FIRST_HOLDER, FOR_LATER_HOLDER, FOR_OUTRUN_HOLDER};
 use super::holders::Holders;
-use super::late::TIMINGS;
 use super::placement::{self, NAMED};
 use super::task::{Change, DEATHS_BEFORE_QUARANTINE, Interest, State};
 use super::task_permits::{Need, Request, TaskPermit};
+use super::timings::TIMINGS;
 use super::view::{Pace, View};
 use super::worker::{Worker, back_off};
 use super::{AttemptState, Kind, Results, TaskId, reports};

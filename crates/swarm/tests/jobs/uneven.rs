@@ -432,7 +432,7 @@ async fn slow_boards_hold_up_only_the_first_scans_that_meet_them() {
     let uneven = farm.ask("uneven", 3, 10).await;
     assert!(uneven.wait() < even.wait() * 1.3 && uneven.tail() < even.tail() * 1.5);
     assert!(even.work.max(uneven.work) < 1.1);
-    assert!(even.requests.max(uneven.requests) < 1000 * farm.nodes.len() as u64);
+    assert!(even.requests.max(uneven.requests) < 32 * farm.nodes.len() as u64);
 }
 
 #[tokio::test(start_paused = true)]
@@ -471,4 +471,28 @@ async fn a_scan_with_no_work_takes_few_round_trips() {
     farm.tiles.retain(|tile| tile.holders.is_some());
     farm.ask("no work, after a lull", 1, 1).await;
     assert!(farm.ask("no work", 1, 6).await.wait() < 2.5);
+}
+
+#[tokio::test(start_paused = true)]
+async fn boards_hear_of_a_scan_soon_while_small_jobs_keep_changing_the_board() {
+    let mut farm = Farm::start().await;
+    farm.shared.is_trivial.store(true, Relaxed);
+    farm.tiles.retain(|tile| tile.holders.is_some());
+    let env = farm.store.env();
+    let churn = async |number: usize| loop {
+        let spec =
+            Spec { stages: Vec::new(), plan: result(0, 0), ..Sum::of(1, 0.0).spec(Kind::Query) };
+        drop(farm.nodes[number].0.submit_unnamed(spec).await);
+        env.sleep(env.jitter(secs(1.0))).await;
+    };
+    farm.ask("waking", 1, 1).await;
+    let began = env.now();
+    let scans = tokio::select! {
+        biased;
+        scans = farm.ask("no work, beside small jobs", 1, 6) => scans,
+        _ = join_all((0..3).map(churn)) => unreachable!(),
+    };
+    let gets_per_second = farm.shared.requests.lock()["board"][0] / env.since(began).as_secs();
+    println!("{gets_per_second} GETs of the board a second");
+    assert!(scans.percentile(50, |it| it.nine_tenths) < 1.5 && gets_per_second < 5_000);
 }
