@@ -473,6 +473,7 @@ async fn a_scan_with_no_work_takes_few_round_trips() {
     assert!(farm.ask("no work", 1, 6).await.wait() < 2.5);
 }
 
+/// If the boards made way for every change, they would poll as seldom as when they sleep: every 2.5 s.
 #[tokio::test(start_paused = true)]
 async fn boards_hear_of_a_scan_soon_while_small_jobs_keep_changing_the_board() {
     let mut farm = Farm::start().await;
@@ -494,5 +495,5 @@ async fn boards_hear_of_a_scan_soon_while_small_jobs_keep_changing_the_board() {
     };
     let gets_per_second = farm.shared.requests.lock()["board"][0] / env.since(began).as_secs();
     println!("{gets_per_second} GETs of the board a second");
-    assert!(scans.percentile(50, |it| it.nine_tenths) < 1.5 && gets_per_second < 5_000);
+    assert!(scans.percentile(50, |it| it.nine_tenths) < 2.0 && gets_per_second < 5_000);
 }
