@@ -22,6 +22,8 @@ use crate::NodeId;
 
 /// A round and its count go out together, so a reader may have to ask twice. One that is lost it asks for ever less often.
 const LOOK_AGAIN: (Duration, Duration) = (Duration::from_millis(100), Duration::from_secs(10));
+/// A damaged posting may count any number.
+const READS_AT_ONCE: usize = 8;
 
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Round {
@@ -174,6 +176,6 @@ impl Rounds {
                 pause = longest.min(pause * 2);
             }
         };
-        counted.for_each_concurrent(None, read).await;
+        counted.for_each_concurrent(READS_AT_ONCE, read).await;
     }
 }
