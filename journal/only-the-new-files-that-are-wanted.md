@@ -66,7 +66,7 @@ The trait `Prefetcher`, the count of announcements in vain, `surely_read`, and t
 | --- | --- |
 | always as the question arrives | A question about the present would fetch young files that have been merged, and find its real ones a round later than today |
 | then, and again after the list | Three plans, which [had been deleted](planning-over-many-files.md) |
-| **as it arrives, if it wants none of the newest files and rules out the present, or the tables are quiet** | chosen: two plans, and no question starts later than before |
+| **as it arrives, if it wants none of the newest files and rules out the present, or the tables are quiet** | chosen: two plans. If its files have changed after all, the real plan fetches them a round late |
 
 Such a plan asks for footers in round 1, beside the id's slot. A file may kill its reader, so the reader looks into nothing until the id is known to have no job.
 A trace showed footers in round 1 and pages still waiting for the real plan, since pages were fetched ahead only where summaries were read. Now they also are for a light scan that has no limit.
@@ -78,7 +78,7 @@ A build took 5 to 15 minutes, so they were measured in two steps, on 22 boards a
 | change | gain |
 | --- | --- |
 | presence, and the question's filters | Routine questions on 22 boards went from 85 requests and 1.9 MB to 73 and 1.4, with two more requests that came of mixing builds. One sensor's look-up reads 3 to 6 files of level 0, and not 20 to 30 |
-| starting at once | Seen in traces as footers after 30 ms in place of 200. It saves no request, and was not timed alone |
+| starting at once | Seen in traces as footers after 30 ms in place of 100 to 200. It saves no request, and was not timed alone |
 | versions beside a new manifest | On the simulated store the head takes two rounds in place of three. That is one question in six here. The early plan then has no time, so a question with footers and pages gains nothing unless it started at once |
 | no listing of partials for light plans | 0.2 requests a routine question |
 
