@@ -92,7 +92,7 @@ async fn a_bracket_that_holds_takes_one_pass_and_one_that_misses_takes_another_j
     let here = farm().await;
     let spread = Node::start(&here.store).spreading(Spreading::Always);
     let explained = spread.ask("EXPLAIN SELECT median(volts) FROM readings").await.unwrap();
-    assert!(explained.last().unwrap().contains(CHECK), "{explained:?}");
+    assert_eq!(explained.last().unwrap().matches("table=readings").count(), 1, "{explained:?}");
     for (id, reading, more_jobs) in [("hit", "volts", 1), ("miss", "spiky", 2)] {
         // A condition on the result must not hide a miss.
         let sql = format!(

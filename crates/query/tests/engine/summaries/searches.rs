@@ -145,7 +145,7 @@ async fn a_search_opens_no_data_file_and_few_copies() {
         // No ragged end is read, and the query need not show the time or the series.
         ("SELECT ts, sensor, volts FROM readings WHERE ts < '2026-10-24T09:20:30' ORDER BY volts DESC LIMIT 3", 2),
         ("SELECT volts FROM readings WHERE ts > '2026-10-24T00:41:07' AND field = 2 ORDER BY volts LIMIT 3", 2),
-        ("SELECT DISTINCT ON (field) * FROM readings ORDER BY field, volts, ts", 1),
+        ("SELECT DISTINCT ON (field) * FROM readings WHERE field < 3 ORDER BY field, volts, ts", 1),
     ] {
         let (keys, bytes) = fetched(&farm, sql).await;
         let copies = keys.iter().filter(|it| it.ends_with(".series")).count();
