@@ -4,7 +4,7 @@
 //! What is not known is taken to be large, unless a wrong guess could cost only time.
 
 use std::cell::RefCell;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -19,7 +19,7 @@ use datafusion::logical_expr::Operator;
 use datafusion::physical_expr::expressions::{BinaryExpr, Literal};
 use datafusion::physical_expr::utils::collect_columns;
 use datafusion::physical_expr::{PhysicalExpr, ScalarFunctionExpr};
-use datafusion::physical_plan::aggregates::{AggregateExec, AggregateMode};
+use datafusion::physical_plan::aggregates::{AggregateExec, AggregateInputMode, AggregateMode};
 use datafusion::physical_plan::filter::FilterExec;
 use datafusion::physical_plan::joins::{CrossJoinExec, HashJoinExec, NestedLoopJoinExec};
 use datafusion::physical_plan::projection::ProjectionExec;
@@ -28,6 +28,7 @@ use datafusion::physical_plan::union::UnionExec;
 use super::Plan;
 use super::colocation::source;
 use super::mark::Mark;
+use super::parcels::Sides;
 use super::sizes::Sizes;
 use super::speeds::packed_row_bytes;
 use super::tiles::DAY_MICROS;
@@ -42,6 +43,9 @@ const AMONG_THE_TOP: f64 = 1_000.0;
 
 /// How many values a label is guessed to have, such as a status or what a `CASE` gives.
 const LABELS: f64 = 10.0;
+
+/// The most rows that an answer of unknown size is guessed to have.
+const ANSWER_ROWS: f64 = 1e6;
 
 /// A difference of two floats comes out in about so many ways that would be one in decimals.
 const ROUNDINGS: f64 = 4.0;
@@ -73,6 +77,8 @@ struct Values {
 pub(super) struct Counter<'a> {
     sizes: &'a Sizes,
     guesses: bool,
+    /// The filters and aggregates that nothing above takes rows from.
+    last: BTreeSet<usize>,
     rows: RefCell<BTreeMap<usize, f64>>,
     values: RefCell<BTreeMap<(usize, usize, Option<u64>), Option<Values>>>,
 }
@@ -102,12 +108,25 @@ pub(super) fn largest_scan(plan: &Plan) -> Option<&ScanExec> {
 
 impl<'a> Counter<'a> {
     pub(super) fn new(sizes: &'a Sizes) -> Self {
-        Counter { sizes, guesses: false, rows: RefCell::default(), values: RefCell::default() }
+        let (guesses, last, rows, values) = Default::default();
+        Counter { sizes, guesses, last, rows, values }
     }
 
-    /// One that takes an unknown key for some kind of label, unless it is a time or a float.
-    pub(super) fn guessing(sizes: &'a Sizes) -> Self {
-        Counter { guesses: true, ..Counter::new(sizes) }
+    /// One for the query that ends at `top`. It takes an unknown key for some kind of label, unless that is a time or a
+    /// float, and it takes the answer to be of a size that somebody would ask for.
+    pub(super) fn guessing(sizes: &'a Sizes, top: &Plan) -> Self {
+        let (mut last, mut operators) = (BTreeSet::new(), vec![top]);
+        while let Some(operator) = operators.pop() {
+            let mode = operator.downcast_ref().map(AggregateExec::mode);
+            if operator.is::<FilterExec>() || mode.is_some() {
+                last.insert(address(operator));
+            }
+            let reads_rows = mode.is_some_and(|it| it.input_mode() == AggregateInputMode::Raw);
+            if !operator.is::<FilterExec>() && !reads_rows && Sides::of(operator).is_none() {
+                operators.extend(operator.children());
+            }
+        }
+        Counter { guesses: true, last, ..Counter::new(sizes) }
     }
 
     /// The rows of `plan`, in all tasks together.
@@ -142,16 +161,17 @@ impl<'a> Counter<'a> {
         }
         let inputs = Vec::from_iter(plan.children().into_iter().map(|input| self.rows(input)));
         let keyed = plan.downcast_ref().map(HashJoinExec::join_type);
+        let at_most = if self.last.contains(&address(plan)) { ANSWER_ROWS } else { f64::MAX };
         match (keyed.or(plan.downcast_ref().map(NestedLoopJoinExec::join_type)), &inputs[..]) {
             (_, []) => (estimate::registry().compute_base(plan.as_ref()).ok())
                 .and_then(|it| it.num_rows.get_value().copied())
                 .map_or(0.0, |rows| rows as f64),
             (_, &[rows]) if let Some(aggregate) = plan.downcast_ref() => {
-                self.groups_of(aggregate, rows)
+                self.groups_of(aggregate, rows).unwrap_or(rows.min(at_most))
             }
             (_, &[rows]) if let Some(filter) = plan.downcast_ref::<FilterExec>() => {
                 let input = Mark::of(filter.input()).map_or(filter.input(), |(_, input)| input);
-                if input.is::<ScanExec>() { rows } else { rows / FILTERED }
+                if input.is::<ScanExec>() { rows } else { at_most.min(rows / FILTERED) }
             }
             (_, &[rows]) if plan.is::<TopRowsExec>() => rows / AMONG_THE_TOP,
             (Some(LeftSemi | LeftAnti | LeftMark), &[left, _]) => left,
@@ -164,10 +184,10 @@ impl<'a> Counter<'a> {
         }
     }
 
-    /// The rows that `aggregate` makes of so many `rows`.
-    fn groups_of(&self, aggregate: &AggregateExec, rows: f64) -> f64 {
+    /// The rows that `aggregate` makes of so many `rows`, if its keys are known.
+    fn groups_of(&self, aggregate: &AggregateExec, rows: f64) -> Option<f64> {
         let (keys, input) = (aggregate.group_expr().input_exprs(), aggregate.input());
-        let Some(keys) = self.values_of_all(&keys, input) else { return rows };
+        let keys = self.values_of_all(&keys, input)?;
         let has = |kind| keys.iter().any(|it| it.kind == kind);
         // How many tasks have rows of one group.
         let copies = match (aggregate.mode(), largest_scan(input)) {
@@ -185,7 +205,7 @@ impl<'a> Counter<'a> {
             let others = keys.iter().filter(|it| !matches!(it.kind, Kind::Stored | Kind::Series));
             Some(f64::from(series) * combinations(&Vec::from_iter(others.copied())))
         });
-        rows.min(combinations(&keys) * copies).min(each_series.unwrap_or(rows)).max(1.0)
+        Some(rows.min(combinations(&keys) * copies).min(each_series.unwrap_or(rows)).max(1.0))
     }
 
     /// How many different values `keys` have together in the rows of `plan`, if that is known.

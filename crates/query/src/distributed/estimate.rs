@@ -60,7 +60,7 @@ pub(super) struct Estimate {
 impl Estimate {
     /// That of a `marked` plan which has these `stages`. One without marks runs on one node.
     pub(super) fn of(marked: &Plan, stages: &[Stage], sizes: &Sizes) -> Estimate {
-        let counter = Counter::guessing(sizes);
+        let counter = Counter::guessing(sizes, marked);
         let mut estimator = Estimator {
             counter,
             stages,
