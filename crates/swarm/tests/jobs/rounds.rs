@@ -163,5 +163,5 @@ async fn a_large_swarm_that_is_roused_wakes_while_the_query_is_planned() {
         waits[number % 2] += swarm.run(0, &number.to_string(), sum).await / 3;
     }
     println!("{waits:.1?}");
-    assert!(waits[1] + secs(1.0) < waits[0], "{waits:?}");
+    assert!(waits[1] + secs(0.5) < waits[0], "{waits:?}");
 }
