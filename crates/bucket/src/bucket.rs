@@ -344,7 +344,6 @@ impl Bucket {
     /// Says that a person's query is about to make many reads. If connections take long to open, some are opened now.
     pub fn expect_reads(&self) {
         if let Some(pool) = self.shared.costly_connections()
-            && !self.is_near()
             && self.slowness().is_none()
         {
             let _runtime = self.shared.runtime.enter();

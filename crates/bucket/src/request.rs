@@ -71,12 +71,11 @@ impl Shared {
             .max(self.backpressure.slowness().unwrap_or_default() * 3)
     }
 
-    /// The connections, if a new one takes long enough to matter beside a request.
+    /// The connections, if the store is distant and a new one takes long enough to matter beside a request.
     pub(crate) fn costly_connections(&self) -> Option<&Arc<Pool>> {
-        let round_trip = || self.timings.lock().round_trip();
-        self.backend
-            .connections()
-            .filter(|it| it.handshake().is_some_and(|it| it * 4 > round_trip()))
+        let pool = self.backend.connections().filter(|_| !self.pacer.is_near())?;
+        let handshake = pool.handshake()?;
+        (handshake * 4 > self.timings.lock().round_trip()).then_some(pool)
     }
 
     /// Waits for the connection that an attempt is to go on.
@@ -90,7 +89,8 @@ impl Shared {
             Verb::Put | Verb::Delete => Some(0),
         };
         let only_if_spare = is_early && self.costly_connections().is_some();
-        pool.take(Need { reply_bytes, only_if_spare }).await.map(Some)
+        let line = pool.take(Need { reply_bytes, only_if_spare }).await;
+        line.map(Some).inspect_err(|_| self.backpressure.note_attempt(true))
     }
 
     /// The most haste for which an urgent request finds room. Keep the permit until it has been answered.

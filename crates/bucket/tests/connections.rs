@@ -172,6 +172,18 @@ async fn an_early_copy_opens_no_connection_and_a_late_one_does() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_near_store_gets_no_connection_ahead_and_no_read_in_parts() {
+    let board =
+        Board::on(Profile { round_trip: Duration::from_millis(10), ..Profile::near() }).await;
+    board.poll_for(IDLE * 4).await;
+    let (worker, link) = (board.worker.0.urgent(), &board.worker.1);
+    let before = (worker.usage().gets, link.connections_opened());
+    worker.expect_reads();
+    read(&worker, &[Ranges(1, 300)]).await;
+    assert_eq!((worker.usage().gets, link.connections_opened()), (before.0 + 1, before.1 + 1));
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_read_that_is_spread_over_connections_gives_what_one_request_does() {
     let board = Board::on(Profile::rural_tls()).await;
     let (plain, worker) = (board.store.connect().0, board.worker.0.urgent());

@@ -208,18 +208,16 @@ async fn a_small_shuffle_keeps_moving_under_a_delay_that_begins_with_it() {
 
 #[tokio::test(start_paused = true)]
 async fn a_query_that_takes_the_link_has_it_at_once_and_leaves_look_ups_quick() {
-    let (least_s, mut gain_s) = ((40 * MB) as f64 / DOWN_BYTES_PER_S, 0.0);
+    let least_s = (40 * MB) as f64 / DOWN_BYTES_PER_S;
     for seed in 0..3 {
         let shed = Shed::rural(seed, 1).await;
         let paced = shed.run("short scan", async |it| scan(&it.bulk(), 40).await).await;
         let shed = Shed::rural(seed, 1).await;
         let query =
             shed.run("long query", async |it| scan(&it.bulk().taking_the_link(), 40).await).await;
-        assert!(query.took_s < 1.2 * least_s);
+        assert!(query.took_s < 1.3 * least_s && query.took_s < paced.took_s);
         assert!(query.look_up_ms(100) < 800);
-        gain_s += paced.took_s - query.took_s;
     }
-    assert!(gain_s > 1.0);
 }
 
 #[tokio::test(start_paused = true)]

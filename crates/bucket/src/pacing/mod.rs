@@ -272,7 +272,10 @@ impl Pacer {
         self.downloads.change(|Downloads { window, bytes_in_flight, .. }| {
             let is_window_full = *bytes_in_flight * 2 >= window.bytes();
             let answer = Answer { bytes: bytes.max(REQUEST_BYTES), took, is_window_full };
-            window.lend_if_link_is_free(&answer, self.base_delay());
+            // A foreign delay may be a queue after all, so only the time on a free link will do.
+            if let Some(free_delay) = self.free_delay() {
+                window.lend_if_link_is_free(&answer, free_delay);
+            }
             self.note_answer(window, answer);
         });
     }

@@ -10,8 +10,8 @@
 //! - The target is higher the smaller the window, as in Swift. Boards disagree on the base delay, and the
 //!   one that puts it lowest would otherwise get nothing.
 //!
-//! That finds a fair share, but takes seconds to. So the first few round trips of a download are [lent](Window::lend_if_link_is_free)
-//! more while answers show a free link. The loan is paid back as the transfer goes on, and long ones share the link without it.
+//! That finds a fair share, but takes seconds to. So downloads are [lent](Window::lend_if_link_is_free) more while answers
+//! show a free link. A queue takes the loan back before it is long enough to shrink the window, so busy boards share the link without it.
 
 use std::time::Duration;
 
@@ -33,13 +33,7 @@ const JAM_ANSWERS: u32 = 6;
 const JAM_DELAY: Duration = Duration::from_millis(60);
 /// The window is then halved, and is at most so many times its first size.
 const MOST_SHARES_AFTER_JAM: f64 = 20.0;
-/// A transfer counts as short until it has had so many windows. Each later byte takes a little off what was lent to it.
-const SHORT_TRANSFER_WINDOWS: f64 = 12.0;
-const REPAID_PER_BYTE: f64 = 0.25;
-/// An answer within this part of the base delay has met no queue, and lends so many times its size.
-const FREE_WITHIN: f64 = 0.9;
-const LENT_PER_BYTE: f64 = 2.0;
-/// One that takes this many times the base delay likely has, and takes some back.
+/// An answer that takes this many times the base delay has likely met a queue, and takes this part of its size off the loan.
 const QUEUED_BEYOND: f64 = 1.6;
 const RECALLED_PER_BYTE: f64 = 0.5;
 /// About what a rural link carries in one round trip.
@@ -65,10 +59,8 @@ pub(super) struct Window {
     first_bytes: f64,
     least_bytes: f64,
     bytes: f64,
-    /// What it has besides, for a short transfer.
+    /// What it has besides.
     lent_bytes: f64,
-    /// Since it last began anew.
-    windows_used: f64,
     /// The mean time of the latest requests.
     round_trip: Duration,
     last_used: Option<Moment>,
@@ -86,7 +78,6 @@ impl Window {
             least_bytes,
             bytes,
             lent_bytes: 0.0,
-            windows_used: 0.0,
             round_trip,
             last_used,
             very_slow_in_a_row,
@@ -124,20 +115,15 @@ impl Window {
                 very_slow_in_a_row: 0,
                 slow_since: None,
                 lent_bytes: 0.0,
-                windows_used: 0.0,
                 ..*self
             };
         }
     }
 
-    /// Widens the window beyond what [`Window::note_answer`] has found to be its share, for a short transfer.
+    /// Widens the window beyond what [`Window::note_answer`] has found to be its share, by the size of each answer that beats the base delay.
     pub(super) fn lend_if_link_is_free(&mut self, answer: &Answer, base: Duration) {
-        if answer.is_window_full {
-            self.windows_used += answer.bytes as f64 / self.bytes() as f64;
-        }
         let lent_per_byte = match answer.took.div_duration_f64(base) {
-            _ if self.windows_used > SHORT_TRANSFER_WINDOWS => -REPAID_PER_BYTE,
-            ..FREE_WITHIN if answer.is_window_full => LENT_PER_BYTE,
+            ..1.0 => f64::from(answer.is_window_full),
             QUEUED_BEYOND.. => -RECALLED_PER_BYTE,
             _ => 0.0,
         };
