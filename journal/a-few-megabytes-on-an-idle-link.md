@@ -51,8 +51,8 @@ The kernel knows when bytes arrived, but asking needs unsafe code, and the simul
 
 ## A loan
 
-The rule in bold changed the window for good, and so changed how long scans share a link. What is wanted is only a quick start. So the opening is now kept apart, as a loan: an answer under 0.9 of the base delay lends twice its size, one over 1.6 times takes half
-of its size back, and after twelve windows each byte repays a quarter. The window itself follows the old rule all along.
+The rule in bold changed the window for good, and so changed how long scans share a link. So the opening is now kept apart, as a loan: a quick answer lends, and one over 1.6 times the base delay takes half of its size back.
+The window itself follows the old rule all along. We first lent much and for a short time.
 
 Each cell is the median in seconds, over 4 to 40 seeds, and for crowds the 95th percentile of a look-up beside them, in ms.
 
@@ -64,16 +64,27 @@ Each cell is the median in seconds, over 4 to 40 seeds, and for crowds the 95th 
 | and a loan for 6 MB, on answers under 0.8, by how far under | 1.50 | 1.21 | 1.62 | 2.86, 500 | 2.04, 529 | 7.02, 551 | 47.7, 573 | 55.9, 528 |
 | on any under the base delay, twice their size | 0.96 | 1.22 | 1.61 | 2.42, 532 | 2.05, 641 | 7.88, 705 | 49.9, 606 | 58.0, 535 |
 | under 0.9 | 1.06 | 1.19 | 1.76 | 2.31, 496 | 2.26, 620 | 8.21, 619 | 46.5, 593 | 56.4, 535 |
-| **the same for twelve windows** | 1.06 | 1.19 | 1.76 | 2.24, 534 | 2.26, 620 | 8.66, 626 | 48.6, 571 | 60.2, 502 |
+| the same for twelve windows | 1.06 | 1.19 | 1.76 | 2.24, 534 | 2.26, 620 | 8.66, 626 | 48.6, 571 | 60.2, 502 |
 
-The gentlest loan does nothing on a store whose times vary little, where 4 MB stay at 1.75 s; the chosen one takes 1.10. With handshakes and slow start they went from 3.4 s to 1.6.
-A loan that ends by bytes lasts eight seconds in a crowd, which is why it ends by windows.
+The gentlest of those does nothing on a store whose times vary little, where 4 MB stay at 1.75 s.
 
-`neither_of_a_scan_and_a_shuffle_starves_the_other` allows 75 s, and failed once with the loan for 6 MB. Over 16 seeds it takes 66.5 s without a loan and 68.5 with either kind, give or take 4 for one seed.
-So that it passes now does not show that the last row is better, and the loan may cost 3% there.
+**Medians hid the fault that we were after.** A job waits for its unluckiest board, which is one whose base delay happens to be low. Its loan ended before it had grown, and it crawled as before.
+And a loan need not end: a queue of 30 ms takes it back, which is less than the window itself aims for. These cells have the median and the worst. The last two count, of ten seeds, those that pass two tests of jobs:
+that a partly cold scan races no task, and that a cold one fetches under a twentieth twice.
+
+| | one, 4 MB, of 100 | one, 20 MB, of 60 | 17, 1 MB: look-ups | 17, 30 MB | no race | little twice |
+| --- | --- | --- | --- | --- | --- | --- |
+| no loan | 2.69, 6.5 | 4.33, 11.5 | 495 ms | 47.9, 50.0 | 8 | 9 |
+| twice the size, for twelve windows | 1.00, 6.5 | 2.61, 11.5 | 620 | 48.6, 50.0 | 0 of 1 | 0 of 1 |
+| the same without an end | 1.00, 5.1 | 2.58, 6.7 | 620 | 47.7, 49.9 | 2 | 10 |
+| 1.5 times the size of any answer under the base delay | | | | | 8 | 7 |
+| **once its size** | 1.25, 3.1 | 2.93, 4.9 | 529 | 45.8, 46.2 | 6 | 9 |
+
+Those two tests use one seed, which the last row passes. With ten seeds we cannot tell 6 from 8, so it may race a task a little more often. The bytes fetched are the same, at 2,081 MB for 2,078.
+A loan goes by the base delay of a free link alone. Against one that stands in for it, half of all answers are quick, and a near store's thin link stayed full.
 
 ## What is left
 
-- 4 MB still take twice the 0.5 s. A first window that fitted a lone board would jam a shed in which all start together, and a board cannot know which case it is in before its first answer.
-- A process that never pauses for 3 s gets no second loan. Stalls are not taken off the delays that uploads measure.
+- 4 MB still take over twice the 0.5 s. A first window that fitted a lone board would jam a shed in which all start together, and a board cannot know which case it is in before its first answer.
+- Stalls are not taken off the delays that uploads measure.
 - None of this has been seen on the whole farm.

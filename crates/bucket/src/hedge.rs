@@ -30,7 +30,7 @@ use crate::{Env, Error, Result, Verb};
 const GIVE_UP_AFTER: Duration = Duration::from_secs(15);
 const FIRST_BACKOFF: Duration = Duration::from_millis(10);
 const LONGEST_BACKOFF: Duration = Duration::from_secs(2);
-/// Once an outage has ended, all that was backing off is sent within this time.
+/// Once an outage has ended, a request that is not to sleep out its pause is sent within this time.
 const RESUMED_WITHIN: Duration = Duration::from_millis(300);
 /// Bounds on the wait for a first answer: a timer's noise, and what an outage might teach.
 const SHORTEST_HEDGE: Duration = Duration::from_millis(40);
@@ -247,10 +247,11 @@ pub(crate) struct Answered<T, F> {
 }
 
 /// Makes attempts until one answers, one fails for good, or time is up. Attempts that are given up
-/// may still reach the store. `connect` is told whether the attempt is an early copy.
+/// may still reach the store. `connect` is told whether the attempt is an early copy. The pause after a failure is cut short
+/// when `resumed_by` finds that an outage has ended.
 pub(crate) async fn persist<T, C, F>(
     env: &Env,
-    backpressure: &Backpressure,
+    resumed_by: Option<&Backpressure>,
     schedule: Schedule,
     least_wait: impl Fn() -> Duration,
     progress: Option<&Progress>,
@@ -337,7 +338,7 @@ where
         }
         (failure, last_failed) = (Some(error), Some(env.now()));
         connecting.set(Fuse::terminated());
-        store_is_back.set(backpressure.until_back().fuse());
+        store_is_back.set(resumed_by.map_or(Fuse::terminated(), |it| it.until_back().fuse()));
         next_attempt = env.now() + env.jitter(backoff);
         backoff = LONGEST_BACKOFF.min(backoff * 3);
     }

@@ -212,10 +212,12 @@ impl Bucket {
         };
         let least_wait = || shared.least_wait_for_a_copy().max(patience);
         let connect = |is_early| shared.connect(verb, body_bytes, is_early);
+        // If the polls and heartbeats of a thousand nodes all went at once, they would pass the store's limits.
+        let resumed_by = self.is_urgent().then_some(backpressure);
         let progress = progress.as_ref();
         let answer = hedge::persist(
             env,
-            backpressure,
+            resumed_by,
             schedule,
             least_wait,
             progress,
