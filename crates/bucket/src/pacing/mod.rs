@@ -272,9 +272,6 @@ impl Pacer {
         self.downloads.change(|Downloads { window, bytes_in_flight, .. }| {
             let is_window_full = *bytes_in_flight * 2 >= window.bytes();
             let answer = Answer { bytes: bytes.max(REQUEST_BYTES), took, is_window_full };
-            // A foreign delay may be a queue after all, so it does not count here.
-            let usual = self.free_delay().unwrap_or_else(|| self.delays.lock().latest_median);
-            window.lend_if_link_is_free(&answer, usual);
             self.note_answer(window, answer);
         });
     }

@@ -9,9 +9,6 @@
 //!   for little, however slow it is, and only a run of them halves the window.
 //! - The target is higher the smaller the window, as in Swift. Boards disagree on the base delay, and the
 //!   one that puts it lowest would otherwise get nothing.
-//!
-//! That finds a fair share, but takes seconds to. So downloads are [lent](Window::lend_if_link_is_free) more while answers
-//! show a free link. A queue takes the loan back before it is long enough to shrink the window, so busy boards share the link without it.
 
 use std::time::Duration;
 
@@ -33,11 +30,6 @@ const JAM_ANSWERS: u32 = 6;
 const JAM_DELAY: Duration = Duration::from_millis(60);
 /// The window is then halved, and is at most so many times its first size.
 const MOST_SHARES_AFTER_JAM: f64 = 20.0;
-/// An answer that takes this many times the base delay has likely met a queue, and takes this part of its size off the loan.
-const QUEUED_BEYOND: f64 = 1.6;
-const RECALLED_PER_BYTE: f64 = 0.5;
-/// About what a rural link carries in one round trip.
-const MOST_LENT_BYTES: f64 = 1.2e6;
 /// More than a node ever asks for at once.
 const MOST_BYTES: f64 = (256 << 20) as f64;
 /// A window that has not been used for this long says nothing of the link any more.
@@ -59,8 +51,6 @@ pub(super) struct Window {
     first_bytes: f64,
     least_bytes: f64,
     bytes: f64,
-    /// What it has besides.
-    lent_bytes: f64,
     /// The mean time of the latest requests.
     round_trip: Duration,
     last_used: Option<Moment>,
@@ -77,7 +67,6 @@ impl Window {
             first_bytes,
             least_bytes,
             bytes,
-            lent_bytes: 0.0,
             round_trip,
             last_used,
             very_slow_in_a_row,
@@ -86,7 +75,7 @@ impl Window {
     }
 
     pub(super) fn bytes(&self) -> u64 {
-        (self.bytes + self.lent_bytes) as u64
+        self.bytes as u64
     }
 
     pub(super) fn round_trip(&self) -> Duration {
@@ -97,7 +86,7 @@ impl Window {
     pub(super) fn time_for(&self, bytes: u64) -> Duration {
         // Answers that waited out a pause or an outage must not put the next transfer off for as long again.
         const LONGEST_ROUND_TRIP: Duration = Duration::from_millis(400);
-        self.round_trip.min(LONGEST_ROUND_TRIP).mul_f64(bytes as f64 / self.bytes() as f64)
+        self.round_trip.min(LONGEST_ROUND_TRIP).mul_f64(bytes as f64 / self.bytes)
     }
 
     /// Notes that a transfer is under way. After a pause the window begins anew, since the
@@ -109,26 +98,8 @@ impl Window {
         };
         let limit = limit + self.time_for(self.first_bytes as u64);
         if self.last_used.replace(now).is_none_or(|used| now - used > limit) {
-            *self = Window {
-                bytes,
-                round_trip,
-                very_slow_in_a_row: 0,
-                slow_since: None,
-                lent_bytes: 0.0,
-                ..*self
-            };
+            *self = Window { bytes, round_trip, very_slow_in_a_row: 0, slow_since: None, ..*self };
         }
-    }
-
-    /// Widens the window beyond what [`Window::note_answer`] has found to be its share, by the size of each answer that beats the base delay.
-    pub(super) fn lend_if_link_is_free(&mut self, answer: &Answer, base: Duration) {
-        let lent_per_byte = match answer.took.div_duration_f64(base) {
-            ..1.0 => f64::from(answer.is_window_full),
-            QUEUED_BEYOND.. => -RECALLED_PER_BYTE,
-            _ => 0.0,
-        };
-        self.lent_bytes =
-            (self.lent_bytes + lent_per_byte * answer.bytes as f64).clamp(0.0, MOST_LENT_BYTES);
     }
 
     pub(super) fn note_answer(&mut self, answer: Answer, base: Duration, now: Moment) {
