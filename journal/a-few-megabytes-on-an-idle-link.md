@@ -60,7 +60,7 @@ Each cell is the median in seconds, over 4 to 40 seeds, and for crowds the 95th 
 | --- | --- | --- | --- | --- | --- | --- | --- | --- |
 | as it was | 2.64 | 5.18 | 30.4 | 3.84, 437 | 2.20, 495 | 7.85, 532 | 47.9, 594 | 83.7, 485 |
 | half of a stall is taken off | 2.64 | 4.03 | 8.61 | the same | | | | 60.8, 484 |
-| all of it | 2.64 | 3.32 | 3.38 | the same | | | | 55.4, 513 |
+| **all of it** | 2.64 | 3.32 | 3.38 | the same | | | | 55.4, 513 |
 | and a loan for 6 MB, on answers under 0.8, by how far under | 1.50 | 1.21 | 1.62 | 2.86, 500 | 2.04, 529 | 7.02, 551 | 47.7, 573 | 55.9, 528 |
 | on any under the base delay, twice their size | 0.96 | 1.22 | 1.61 | 2.42, 532 | 2.05, 641 | 7.88, 705 | 49.9, 606 | 58.0, 535 |
 | under 0.9 | 1.06 | 1.19 | 1.76 | 2.31, 496 | 2.26, 620 | 8.21, 619 | 46.5, 593 | 56.4, 535 |
@@ -78,13 +78,15 @@ that a partly cold scan races no task, and that a cold one fetches under a twent
 | twice the size, for twelve windows | 1.00, 6.5 | 2.61, 11.5 | 620 | 48.6, 50.0 | 0 of 1 | 0 of 1 |
 | the same without an end | 1.00, 5.1 | 2.58, 6.7 | 620 | 47.7, 49.9 | 2 | 10 |
 | 1.5 times the size of any answer under the base delay | | | | | 8 | 7 |
-| **once its size** | 1.25, 3.1 | 2.93, 4.9 | 529 | 45.8, 46.2 | 6 | 9 |
+| once its size | 1.25, 3.1 | 2.93, 4.9 | 529 | 45.8, 46.2 | 6 | 9 |
 
-Those two tests use one seed, which the last row passes. With ten seeds we cannot tell 6 from 8, so it may race a task a little more often. The bytes fetched are the same, at 2,081 MB for 2,078.
-A loan goes by the base delay of a free link alone. Against one that stands in for it, half of all answers are quick, and a near store's thin link stayed full.
+A loan must go by the base delay of a free link alone. Against one that stands in for it, half of all answers are quick, and a near store's thin link stayed full.
+
+**The loan is not in the product either.** With that mended, the last row fails the first of those tests on the one seed that it uses, with 35 attempts for 34 tasks. No loan at all fails it on two seeds of ten, so some variant would pass by luck, and we did not look for one.
+The bytes fetched are the same, at 2,081 MB for 2,078. Reverting `797f6108` brings it back. Whether one more race in a cold scan is worth halving every short fetch should be judged over many seeds.
 
 ## What is left
 
-- 4 MB still take over twice the 0.5 s. A first window that fitted a lone board would jam a shed in which all start together, and a board cannot know which case it is in before its first answer.
+- 4 MB still take 2.6 s, for a least of 0.5. A first window that fitted a lone board would jam a shed in which all start together, and a board cannot know which case it is in before its first answer.
 - Stalls are not taken off the delays that uploads measure.
 - None of this has been seen on the whole farm.

@@ -58,8 +58,10 @@ On the whole farm, light questions took up to 32 s to clear after a minute's out
 We did find, by reading, that a query worker could remember an outage for good. Only reads of whole objects are timed, and it makes few. Meanwhile it read a shuffle's ranges two at a time, and sent no copies.
 It now takes its node's word that the store is quick. That may be why two scans had not ended 40 s after the outage, but it is not shown, and nor is the cause of the 32 s.
 
-Most of those 3.5 s were requests that slept out their pause. The first answer after 24 failures in a row now wakes them all, and the twelve clear in 1.3 s.
-OUTAGE
+Most of those 3.5 s were requests that slept out their pause. The first answer after 24 failures in a row now wakes the urgent ones, and the twelve clear in 1.3 s.
+We first woke all, and a thousand simulated nodes then passed the limits of a prefix.
+
+On twelve real nodes with 27 users, before that change, look-ups, routine questions and dashboards cleared in 4.0 to 4.7 s. Only a percentile that had become a job took longer, and had not ended after 56 s. So the 32 s were not reproduced, and the change was not timed on real nodes.
 
 ## What else S3 does
 

@@ -49,9 +49,18 @@ So an idle board still opens 75 to 100, and halving those costs 80 ms.
 
     apiary-lab farm --size seldom --dense 2h --thinned-to 1h --span 30d --files 0 --sheds 2 --boards 10 --even --acts corpus --asked-every 40s --only farm- --writers 3 --flush 1s --profile rural-tls
 
-These are single runs, with all 20 boards and the proxy on four cores of a busy machine. They count the boards that did not write, and leave out dashboards. Every answer was checked, and was right.
+These are single runs, with all 20 boards and the proxy on four cores of a busy machine. They count the boards that did not write, and leave out dashboards. No answer that was checked was wrong.
 
-REAL
+| medians | idle for over 20 s, 18 questions | new connections | MB | asked sooner, 20 questions | new connections | MB |
+| --- | --- | --- | --- | --- | --- | --- |
+| before, on `rural-queued` | 0.71 s | 104 | 2.0 | 0.55 s | 70 | 1.3 |
+| before, on `rural-tls` | 1.67 s, longest 3.2 | 248 | 2.2 | 0.94 s | 66 | 1.1 |
+| with the fourth row above | 1.03 s, longest 1.4 | 76 | 2.3 | 0.83 s | 32 | 1.4 |
+| with the row in bold, at twice the machine's load | 1.08 s, longest 1.7 | 78 | 2.5 | 0.78 s | 13 | 2.1 |
+| the same on `rural-queued` | 0.64 s, longest 1.1 | 94 | 2.1 | 0.65 s | 66 | 0.8 |
+
+**So an idle board misses the allowance, with 0.4 s more at the median.** These questions make 80 requests, many for whole files of 25 to 40 kB. A worker's first question has 40 connections, so few are spare for copies, and single reads took 0.3 to 0.4 s.
+Losers that finish also cost bytes. The copies that wait could open connections while there are under 64, which gained 50 ms for routine questions in the simulation, for 20 more connections.
 
 ## The processor
 
