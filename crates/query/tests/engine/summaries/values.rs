@@ -201,7 +201,9 @@ async fn a_nan_with_its_sign_bit_set_hides_no_record() {
 async fn needs_histograms(node: &Node, sql: &str) -> bool {
     let is_packed = async |without_histograms| {
         let request = Request { sql: sql.into(), without_histograms, ..Request::default() };
-        check_request(node, request).await.contains("8 files: rollup")
+        let plan = check_request(node, request).await;
+        // The cumulative pack has one file more than the plain one.
+        plan.contains("8 files: rollup") || plan.contains("9 files: rollup by whole span")
     };
     assert!(is_packed(false).await, "{sql}\n{}", explain(node, sql).await);
     !is_packed(true).await
