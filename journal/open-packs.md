@@ -79,6 +79,7 @@ and 14 of those also waited for the tail of something else. So it would have spa
 
 - At first a round made its plain pack and only then the open ones. A plain pack may take a minute, and follows just after the merge that undoes the last one. Open packs now come first, and go on beside it.
 - A history of `metrics` that had just been loaded counted as young, so 6 MB of rollups would have been made again with every second new file. Files of over 4 MiB are now strays.
+- Files that are about to be replaced are left out. Those of a load cease to be so without a new version, and the node did not look again for five minutes. An independent run showed that as a table that was slow to become tidy.
 - A dashboard's panels shared no reading of the index: the first marked it as fresh, and the others went on with the old one. They now wait for the first.
 
 ## What is left

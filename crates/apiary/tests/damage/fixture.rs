@@ -162,6 +162,7 @@ async fn summarise_and_pack(rig: &Rig, client: &Client) {
     for number in 0..BATCHES {
         write(number).await;
     }
+    until_there(rig, "packs/*/index.1").await;
     until_there(rig, "packs/*/index.open").await;
     until_there(rig, "hints/readings/upkeep").await;
 }

@@ -16,6 +16,9 @@ use super::stored::Stored;
 use super::{Member, Pack};
 use crate::Merger;
 
+/// A file may cease to be about to be replaced without any new version, as when a load has ended.
+const WHILE_PASSING: Duration = Duration::from_secs(5);
+
 /// One round of the open packs of one table.
 pub(super) struct Stacking<'a, K: Maker> {
     pub(super) workshop: &'a Workshop<K>,
@@ -121,6 +124,9 @@ impl<K: Maker> Stacking<'_, K> {
                 && let Some(pack) = self.make(kind, &members, progress).await
             {
                 members = vec![Member::from(pack)];
+            }
+            if !passing.is_empty() {
+                progress.wait_for(WHILE_PASSING);
             }
             members.extend(passing);
         }

@@ -6,10 +6,10 @@ use std::sync::Arc;
 use apiary_bucket::Verb;
 use apiary_bucket::sim::{Profile, SimStore};
 use apiary_table::{DataFile, Error, Result, Snapshot};
-use apiary_upkeep::Upkeep;
 use apiary_upkeep::packs::{
     Index, Maker, Manifest, Member, Pace, Pack, PackKind, Packer, Packs, PartUploader, Tier,
 };
+use apiary_upkeep::{Compactor, Upkeep, UpkeepTask};
 use async_trait::async_trait;
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -218,6 +218,19 @@ async fn open_packs_that_were_read_so_long_ago_that_they_may_be_gone_are_not_use
         sleep(seconds(idle)).await;
         assert_eq!(files_of_tops(&packs.of(vec![&snapshot]).await[&readings()]), [files]);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn files_that_are_about_to_be_replaced_get_no_open_pack_and_are_soon_looked_at_again() {
+    let (store, nodes) = farm(0, Profile::near(), 1, SENSOR_DATA).await;
+    for id in 0..3 {
+        nodes[0].write(&rows(id..id + 1)).await;
+    }
+    let Node { member, tables, merger, jobs, .. } = &nodes[0];
+    let packer = Packer::new(tables.clone(), member.bucket().clone(), BySize, Pace::default())
+        .beside(&Compactor::new(member.clone(), merger.clone(), jobs.clone()));
+    let round = packer.tend(&readings()).await.unwrap();
+    assert_eq!((store.contents("packs/").len(), round.at_latest), (0, Some(seconds(5))));
 }
 
 #[tokio::test(start_paused = true)]
