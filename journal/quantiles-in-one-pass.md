@@ -42,7 +42,15 @@ A miss is an error that the engine answers with another attempt, and so another 
 Three nodes of two threads, with no cards, read 170 million rows: 36 days thinned to a reading in two minutes, and twelve dense hours. Each figure is from one run on a busy machine, and includes tasks that were raced.
 Every answer was the same to the last digit, and no bracket missed.
 
-See below.
+| before → after | MB of rows read | MB uploaded | CPU, s |
+| --- | --- | --- | --- |
+| quartiles by model | 2,914 → 1,082 | 1.9 → 6.5 | 18.3 → 9.5 |
+| the same, of the thinned days | 615 → 326 | 0.9 → 3.0 | 4.8 → 3.6 |
+| the median of all | 1,883 → 986 | 0.6 → 2.9 | 13.0 → 5.5 |
+| the 95th percentile by field | 2,303 → 1,021 | 6.5 → 5.6 | 16.2 → 7.1 |
+| the 5th by week | 1,801 → 857 | 1.3 → 2.3 | 11.7 → 8.0 |
+
+At this size the old plan had two passes. **Nothing was run at the farm's size,** where it had three, and where one pass would upload about 45 MB.
 
 The preview fetches a cell for each sensor and day, with four doubles that hardly compress. For 60 days of the farm that is 5 MB by arithmetic.
 

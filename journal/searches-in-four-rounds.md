@@ -12,7 +12,7 @@ Bytes are those that the node's cache missed. On the busy machine a late second 
 - *Readings* is `history load --span 36d --dense 12h --thinned-to 2m --only-readings air_temp,battery`: 88 files, in packs of two heights.
 - *Metrics* is eleven days of the narrow table at its true density: 512 million rows in 69 files, and packs of two heights.
 
-**Neither has the farm's 17,600 files.** We did not reproduce 43 rounds; the most was nine. The farm's count is inferred from timing, so queues on its links add to it.
+**Neither has the farm's 17,600 files.** We did not reproduce 43 rounds; the most was nine. The farm's count is inferred from timing, and in a later run its chains were full of the board's polls for other jobs.
 
 ## What the traces showed, and what each change gains
 
@@ -28,9 +28,13 @@ Bytes are those that the node's cache missed. On the busy machine a late second 
 | | | the ten lowest voltages of ten dense hours | 6 → 4 | 18.5 → 2.8 |
 | All days of all sensors were ranked | the ledger's bounds name the files | `hottest-ever` | 6 → 4 | 1.8 → 2.0 |
 | A query that did not show the time was not searched | the search adds the time and the series to its own scan | five sensors and their values | a scan → 4 | 14.1 → 1.2 |
-| The last rows' search read the far end of its range | that end is rounded to a bucket | `field-last-three` | 4 | 3.4 → 1.6 |
+| The last rows' search read the far end of its range | that end is rounded to a bucket | `field-last-three` | 4 | 3.4 → 1.1 |
+
+A search was also given up after 10 s, for a plan that reads far more. On the farm that made `hottest-ever` a job of 73 s beside stalled cards, and left `first-warm-soil` 60 MB of histograms. It now has no such limit.
 
 The changes were built together, and each row is the question that its trace shows to depend on that one.
+
+At first a copy that was chosen for a few series tipped a scan in series order into reading every copy, in passes: `field-last-three` took nine rounds. That choice now leaves them out.
 
 | weighed, and not built | why not |
 | --- | --- |
@@ -57,6 +61,9 @@ The packs grew from 241 MB to 247. By arithmetic 150 days of `farm-pump-wear` ar
 ## What is left
 
 - A search takes six rounds if the cells of each series' hours cost over 4 MiB and the ledger cannot help: months of all sensors under a condition, or fifty rows of a large field.
+  Each field's first reading beyond a limit took six here, and 4.8 MB in place of 7.5. By arithmetic the farm's `first-warm-soil` takes eight and 25 MB, where it took 63.
+- A search for a value that many series pass through took six rounds and 7.6 MB in place of seven and 8.9, but 356 requests in place of 153.
 - If the best values lie in a ragged end, as a falling battery's do, every series there that beats the whole buckets is read.
-- One row of each group still reads its ragged ends, and so does a histogram, for an hour each.
+- One row of each group still reads its ragged ends, and so does a histogram, for an hour each. So does "was it ever": for an unrounded reading of every sensor that is 12 MB on the farm.
+- Counts beyond a limit for every sensor (`salinity-alarms`) are unchanged, at 27 MB or more.
 - Summaries of under 256 KiB are fetched whole, and are half of the bytes of several questions above.

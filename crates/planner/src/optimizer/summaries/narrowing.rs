@@ -25,7 +25,6 @@ use super::report::ROW_BYTES;
 use super::series_times::{SeriesTimes, series_among};
 use super::{Draft, Planner, Report, Rewritten, SearchAbove};
 use crate::optimizer::Planning;
-use crate::optimizer::planning::TIME_LIMIT;
 use crate::optimizer::repeatable::{has_subquery, is_repeatable};
 use crate::summary::Granularity;
 
@@ -58,9 +57,8 @@ pub(super) async fn rewrite<Found: Future<Output = Result<Option<SeriesTimes>>>>
             let (key, search) =
                 (format!("{name} of {}", node.display_indent()), search(node.clone()));
             searches.push(async move {
-                let run =
-                    async { planning.env.timeout(TIME_LIMIT, search).await.unwrap_or(Ok(None)) };
-                Result::<_>::Ok(planning.learn(&key, run).await?.map(|times| (place, times)))
+                // It has no time limit, since whatever slows it would slow the far larger reads that it spares.
+                Result::<_>::Ok(planning.learn(&key, search).await?.map(|times| (place, times)))
             });
         }
         Ok(Transformed::no(node))

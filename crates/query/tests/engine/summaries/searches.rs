@@ -164,3 +164,17 @@ async fn a_search_opens_no_data_file_and_few_copies() {
     let of_rows = keys.iter().filter(|it| it.starts_with("tables/") || it.ends_with(".series"));
     assert!(of_rows.count() == 1, "{keys:#?}");
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_slow_search_is_not_given_up_for_a_scan() {
+    let node = Node::start(&super::dense::farm().await.store);
+    node.must("SELECT count(*) FROM readings WHERE ts < '2000-01-01'").await;
+    node.link.hold_back(|_, key| key.ends_with(".parquet") && !key.starts_with("tables/"));
+    let healed = async {
+        node.bucket.env().sleep(std::time::Duration::from_secs(11)).await;
+        node.link.heal();
+    };
+    let sql = "SELECT * FROM readings WHERE field = 1 ORDER BY depth, ts LIMIT 3";
+    let (plan, ()) = tokio::join!(explain(&node, sql), healed);
+    assert!(plan.contains("highest or lowest"), "{plan}");
+}
