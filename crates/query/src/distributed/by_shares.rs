@@ -36,7 +36,7 @@ use datafusion::physical_plan::{
 };
 
 use super::Plan;
-use super::colocation::{Key, key_below, keys_of};
+use super::keys::{Key, key_below, keys_of};
 use super::need::{Need, need};
 
 /// Fewer rows than this fit in memory all at once, and are fetched in fewer rounds that way.

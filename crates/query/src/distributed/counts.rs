@@ -26,7 +26,7 @@ use datafusion::physical_plan::projection::ProjectionExec;
 use datafusion::physical_plan::union::UnionExec;
 
 use super::Plan;
-use super::colocation::source;
+use super::keys::source;
 use super::mark::Mark;
 use super::parcels::Sides;
 use super::sizes::Sizes;

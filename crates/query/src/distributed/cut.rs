@@ -44,9 +44,10 @@ use datafusion::physical_plan::{
     ExecutionPlanProperties, Partitioning, replace_children_if_necessary as with_children,
 };
 
-use super::colocation::{Slicing, hashed};
+use super::colocation::Slicing;
 use super::counts::{Counter, Expr};
 use super::islands::{self, Islands, OPEN_GROUPS};
+use super::keys::hashed;
 use super::mark::{Mark, Route, Sharing, stage_operators};
 use super::need::{Need, allowed_below, need};
 use super::parcels::Sides;

@@ -22,8 +22,9 @@ use std::collections::BTreeMap;
 use apiary_dialect::subqueries::MaterializeExec;
 
 use super::Plan;
-use super::colocation::{Key, Slicing, by_series, hashed, key_below, keys_of};
+use super::colocation::{Slicing, by_series};
 use super::counts::{Counter, Expr};
+use super::keys::{Key, hashed, key_below, keys_of};
 use super::sizes::Sizes;
 
 /// How the rows of one result are stored.

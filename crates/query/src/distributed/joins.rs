@@ -17,9 +17,9 @@ use datafusion::physical_plan::aggregates::AggregateExec;
 use datafusion::physical_plan::joins::{HashJoinExec, PartitionMode};
 
 use super::Plan;
-use super::colocation::source;
 use super::counts::Counter;
 use super::cut::is_shared;
+use super::keys::source;
 use super::need::can_broadcast;
 use super::parcels::Sides;
 use super::sizes::Sizes;

@@ -47,6 +47,7 @@ mod homes;
 mod input;
 mod islands;
 mod joins;
+mod keys;
 mod mark;
 mod need;
 mod output;

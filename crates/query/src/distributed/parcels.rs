@@ -31,9 +31,9 @@ use datafusion::physical_plan::joins::HashJoinExec;
 use datafusion::physical_plan::projection::ProjectionExec;
 
 use super::Plan;
-use super::colocation::{common_width, shift_of, source};
 use super::counts::{Counter, Expr, days_of, main_times};
 use super::cut::is_shared;
+use super::keys::{common_width, shift_of, source};
 use super::mark::{Mark, Sharing};
 use super::sizes::Sizes;
 use super::tiles::{self, DAY_MICROS};
@@ -336,4 +336,33 @@ fn origin_in(rows: &Plan, column: usize, step: Step, mark: Option<Mark>) -> Opti
     }
     let (input, column) = source(rows, column)?;
     origin_in(rows.children()[input], column, step, None)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use arrow::array::{ArrayRef, Int64Array, TimestampMicrosecondArray};
+
+    use super::*;
+
+    #[test]
+    fn a_tile_is_sent_the_rows_of_its_series_and_its_day_and_no_others() {
+        let key = Step { bucket_micros: DAY_MICROS, shift_micros: -DAY_MICROS };
+        let times =
+            Times { column: 1, first: 0, width_micros: DAY_MICROS, count: 8, own_micros: 1, key };
+        let parcels = Parcels { series: Some(0), times: Some(times) };
+        let series: ArrayRef = Arc::new(Int64Array::from_iter_values((0..8_000).map(|it| it / 8)));
+        let days =
+            TimestampMicrosecondArray::from_iter_values((0..8_000).map(|it| it % 8 * DAY_MICROS));
+        let rows =
+            RecordBatch::try_from_iter([("series", Arc::clone(&series)), ("day", Arc::new(days))]);
+        let tile = (Share::nth(5, 16), Stretches::from(4 * DAY_MICROS + 9..5 * DAY_MICROS));
+        let (buckets, wanted) =
+            (parcels.sort(&rows.unwrap()), parcels.for_tiles([&tile].into_iter()));
+        for (row, hash) in series_hashes(&series).into_iter().enumerate() {
+            let is_sent = wanted.iter().any(|it| it.contains(&buckets[row]));
+            assert_eq!(is_sent, tile.0.has_any(&[hash]) && row % 8 == 3, "row {row}");
+        }
+    }
 }

@@ -28,7 +28,7 @@ use datafusion::common::tree_node::Transformed;
 use datafusion::config::ConfigOptions;
 use datafusion::physical_optimizer::PhysicalOptimizerRule;
 
-use super::colocation::{bucketed, source};
+use super::keys::{bucketed, source};
 use super::{Plan, tiles};
 
 /// Must run just after the windows that need no sort have been found.

@@ -1,5 +1,10 @@
 //! Generated rankings, joins across series and `WITH`s that are read twice, against the same rows in a plain table.
 
+use std::sync::Arc;
+
+use apiary_planner::optimizer::fusion::in_turn;
+use datafusion::physical_plan::collect;
+use datafusion::physical_plan::joins::HashJoinExec;
 use rand::Rng;
 use rand::seq::IndexedRandom;
 use rand_chacha::ChaCha8Rng;
@@ -7,7 +12,7 @@ use rand_chacha::ChaCha8Rng;
 use super::copies::{rig_of, sizes};
 use super::halos::files;
 use super::layouts::check_with;
-use super::rig::{TWO_PASSES, approach, speeds};
+use super::rig::{TWO_PASSES, approach, forced, speeds};
 use super::series::plans_that_agree;
 use crate::distributed::choice::Approach;
 use crate::distributed::sizes::Sizes;
@@ -263,4 +268,15 @@ async fn readers_that_share_a_key_need_no_shuffle_of_their_own() {
         [2, 2],
         "{text}"
     );
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_join_lets_go_of_its_small_side_when_its_turn_is_over() {
+    let rig = rig_of(files()).await;
+    let sql = "SELECT id, k FROM t JOIN (VALUES (1), (2)) v(k) ON k = sensor";
+    let plan = rig.uncut(sql, &forced()).await.unwrap();
+    let mut operators = std::iter::successors(Some(&plan), |it| it.children().pop());
+    let turns = in_turn(vec![Arc::clone(operators.find(|it| it.is::<HashJoinExec>()).unwrap())]);
+    assert!(!collect(Arc::clone(&turns), rig.context()).await.unwrap().is_empty());
+    assert_eq!(rig.runtime.memory_pool.reserved(), 0);
 }

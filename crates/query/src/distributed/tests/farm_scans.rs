@@ -16,6 +16,9 @@ use crate::distributed::{Home, Homes, Spread, StagedPlan};
 
 const SCANS: &str = include_str!("farm_scans.sql");
 
+/// The farm's busiest sensor has five boards' shares.
+const USUAL_BUSIEST: i64 = 140;
+
 fn names(stem: &str, of: i64, rows: i64) -> ArrayRef {
     Arc::new(StringArray::from_iter_values((0..rows).map(|row| format!("{stem}-{:02}", row % of))))
 }
@@ -24,13 +27,18 @@ fn numbers(of: i64, rows: i64) -> ArrayRef {
     Arc::new(Int32Array::from_iter_values((0..rows).map(|row| (row % of) as i32)))
 }
 
+fn seconds_in(plan: &str) -> f64 {
+    plan.split_once("Estimate: ").unwrap().1.split(' ').next().unwrap().parse().unwrap()
+}
+
 fn batch(columns: Vec<(&str, ArrayRef)>) -> RecordBatch {
     let columns = columns.into_iter().map(|(name, values)| (name, values, name != "ts"));
     RecordBatch::try_from_iter_with_nullable(columns).unwrap()
 }
 
 /// Only one file of each large table has rows. A row of a copy takes about 0.7 bytes a column.
-async fn tables() -> Rig {
+/// The busiest series has one row in `busiest_one_in`.
+async fn tables(busiest_one_in: i64) -> Rig {
     let (mut rig, rows) = (Rig::new(), FILE_ROWS);
     rig.is_refined = true;
     for small in [
@@ -83,8 +91,7 @@ async fn tables() -> Rig {
         repeat_entries(&mut rig, name, (FILES, FILE_SECONDS, rows), 1, |file, copy| {
             file["size"] = (bytes * 5 / 2).into();
             if !copy.is_null() {
-                // The busiest sensor has five boards' shares.
-                (copy["size"], copy["most"]) = (bytes.into(), (rows / 140).into());
+                (copy["size"], copy["most"]) = (bytes.into(), (rows / busiest_one_in).into());
             }
         });
     }
@@ -93,7 +100,7 @@ async fn tables() -> Rig {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn each_scan_has_the_estimate_that_is_pinned() {
-    let rig = tables().await;
+    let rig = tables(USUAL_BUSIEST).await;
     let repeating = [("moisture", 500), ("soil_temp", 300), ("air_temp", 400)];
     let sizes = Sizes {
         repeating: repeating.map(|(name, values)| (name.into(), values)).into(),
@@ -113,8 +120,7 @@ async fn each_scan_has_the_estimate_that_is_pinned() {
             sql.replace("{from}", &ago(days).to_string()).replace("{to}", &ago(0).to_string());
         let plan = rig.plan(&sql, sizes.clone()).await.unwrap();
         let text = plan.explain(&rig.context()).await.unwrap();
-        let seconds: f64 =
-            text.split_once("Estimate: ").unwrap().1.split(' ').next().unwrap().parse().unwrap();
+        let seconds = seconds_in(&text);
         if (seconds - pinned as f64).abs() > 1.0 + seconds / 10.0 {
             changed.push(format!("{name}: {seconds} s, and not {pinned}\n{text}"));
         }
@@ -125,7 +131,7 @@ async fn each_scan_has_the_estimate_that_is_pinned() {
 /// One site uploads the totals of a day far more slowly than one board downloads their rows.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn rows_that_are_read_twice_stay_on_one_node_if_that_is_far_quicker() {
-    let rig = tables().await;
+    let rig = tables(USUAL_BUSIEST).await;
     let sql =
         "WITH m AS (SELECT field, date_bin('2 seconds', ts) AS t, avg(moisture) AS x FROM readings
                           WHERE ts < '1970-01-02' GROUP BY 1, 2)
@@ -137,4 +143,14 @@ async fn rows_that_are_read_twice_stay_on_one_node_if_that_is_far_quicker() {
         let plan = StagedPlan::new(&rig.planning(), sql, &spread, homes, false, 0).await;
         assert_eq!(plan.unwrap().is_some(), is_spread, "{nodes} nodes");
     }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_ranking_is_not_left_to_one_board_if_one_sensor_has_half_of_the_rows() {
+    let rig = tables(2).await;
+    let sql = "SELECT sensor, avg(air_temp) FROM (SELECT *, percent_rank() OVER (PARTITION BY sensor ORDER BY moisture) AS p
+               FROM readings) WHERE p < 0.1 GROUP BY 1";
+    let sizes = Sizes { repeating: [("moisture".into(), 500)].into(), ..farm(1) };
+    let text = rig.plan(sql, sizes).await.unwrap().explain(&rig.context()).await.unwrap();
+    assert!(!text.contains("Some series to each task") && seconds_in(&text) < 60.0, "{text}");
 }
