@@ -129,8 +129,10 @@ impl Compactor {
             heavy.truncate(self.crew.capacity());
             desk.taken = heavy.iter().flat_map(|merge| merge.inputs.clone()).collect();
             let backlog = Backlog { table: snapshot.name().clone(), merges: heavy };
+            let weight_bytes: u64 = backlog.merges.iter().map(|it| it.weight_bytes).sum();
+            let would_delay_tail = is_rushed && weight_bytes >= sizes.link_filling_bytes();
             let is_shared = self.crew.is_worth_waking_for(backlog.merges.len())
-                || is_rushed && self.crew.has_others();
+                || would_delay_tail && self.crew.has_others();
             let clear = clear(backlog, is_shared, self.crew.clone(), merger.clone());
             desk.heavy = Some(bucket.spawn(clear));
         }

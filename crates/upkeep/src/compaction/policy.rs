@@ -112,6 +112,11 @@ impl Sizes {
         self.merge_bytes / 16
     }
 
+    /// This much keeps a shed's uplink busy for several seconds.
+    pub(super) fn link_filling_bytes(self) -> u64 {
+        self.merge_bytes / 4
+    }
+
     /// Less than this does not deserve a cell of its own.
     pub(super) fn substantial_bytes(self) -> u64 {
         self.merge_bytes / 16
