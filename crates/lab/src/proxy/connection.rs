@@ -136,6 +136,8 @@ mod tests {
         for (bytes, expected) in [(14_000, 0), (32 << 10, 1), (64 << 10, 2), (384 << 10, 4)] {
             let window = Window::default();
             assert_eq!(round_trips(&window, bytes).await, expected, "{bytes}");
+            // A last flight that was short leaves the window a little under the whole.
+            assert!(round_trips(&window, bytes).await <= expected.min(1), "{bytes}");
             assert_eq!(round_trips(&window, bytes).await, 0, "{bytes}");
         }
     }
