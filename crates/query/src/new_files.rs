@@ -24,12 +24,10 @@ const MOST_MERGED_BYTES: u64 = 768 << 10;
 /// A worker with more statements than this has no processor to spare. A dashboard's panels count twice each.
 const MOST_RUNNING_PER_THREAD: usize = 4;
 
-/// Whether a round trip is worth a second plan just now.
-pub(crate) fn may_plan_ahead(resources: &Resources) -> bool {
+/// Whether the worker can afford to plan a query twice just now.
+pub(crate) fn has_time_to_spare(resources: &Resources) -> bool {
     let (load, threads) = (resources.load(), resources.runner.compute.threads());
-    !resources.bucket.is_near()
-        && load.queued == 0
-        && load.running <= MOST_RUNNING_PER_THREAD * threads
+    load.queued == 0 && load.running <= MOST_RUNNING_PER_THREAD * threads
 }
 
 /// Asks for the small files of the versions that are being read, by their likely names. If no plan will read ahead, it also
@@ -47,7 +45,7 @@ impl Call for FetchNewFiles {
 
     async fn run(self, cx: Context) -> Result<()> {
         let resources = cx.resources().clone();
-        let has_plan = may_plan_ahead(&resources);
+        let has_plan = !resources.bucket.is_near() && has_time_to_spare(&resources);
         let permit = resources.runner.admit_at_once(cx.account());
         permit.run(async move { self.start(&resources, has_plan) }).await
     }

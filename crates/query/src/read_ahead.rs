@@ -22,7 +22,7 @@ use futures::future::{OptionFuture, try_join_all};
 use serde::{Deserialize, Serialize};
 
 use crate::early::{AllowDecoding, Begun, Early, is_small};
-use crate::new_files::{FetchNewFiles, may_plan_ahead};
+use crate::new_files::{FetchNewFiles, has_time_to_spare};
 use crate::optimised::Optimised;
 use crate::plan::Anticipate;
 use crate::query::Query;
@@ -187,7 +187,7 @@ impl Call for ReadAhead {
 
     async fn run(self, cx: Context) -> Result<()> {
         let (ReadAhead { session, sql, early, keeps_partials }, resources) = (self, cx.resources());
-        if !may_plan_ahead(resources) {
+        if !has_time_to_spare(resources) {
             return Ok(());
         }
         let (snapshots, early) =
