@@ -41,6 +41,10 @@ Twelve boards that also write are warmer than the farm's, the table had only fou
 So the cumulative packs are the look-ups' gain, and the packs of rollups nearly all of the routine questions'. What look-ups still read of levels 1 and 2 is mostly for raw traces and last rows.
 The processor time of a question was not measured.
 
+A later run went by Postgres, after six minutes of ingest and at a load of 140 to 230. It has no counterpart of the old build. DuckDB checked 113 answers, and none was wrong.
+Its median look-up took 3 rounds, 60 requests and 0.97 MB, of which 7 and 236 kB were not the ledger or level 0. A routine question took 3, 75 and 1.36, of which 15 and 815 kB.
+**One look-up in seven read 14 young files' summaries or more.** We put that down to files being left out while their merge was under way. Young ones no longer are, but the run was not repeated.
+
 ## What it costs the node that tends the table
 
 These are for `readings`, from `--acts steady` with 300 writers, and from the objects in the bucket.
@@ -79,7 +83,7 @@ and 14 of those also waited for the tail of something else. So it would have spa
 
 - At first a round made its plain pack and only then the open ones. A plain pack may take a minute, and follows just after the merge that undoes the last one. Open packs now come first, and go on beside it.
 - A history of `metrics` that had just been loaded counted as young, so 6 MB of rollups would have been made again with every second new file. Files of over 4 MiB are now strays.
-- Files that are about to be replaced are left out. Those of a load cease to be so without a new version, and the node did not look again for five minutes. An independent run showed that as a table that was slow to become tidy.
+- Large files that are about to be replaced are left out. Those of a load cease to be so without a new version, and the node did not look again for five minutes. An independent run showed that as a table that was slow to become tidy.
 - A dashboard's panels shared no reading of the index: the first marked it as fresh, and the others went on with the old one. They now wait for the first.
 
 ## What is left

@@ -37,8 +37,8 @@ pub(super) struct Stacking<'a, K: Maker> {
 struct Progress {
     may_make: bool,
     has_made: bool,
-    /// The files that are too small to have summaries. They are always about to be replaced.
-    raw: BTreeSet<String>,
+    /// The files of the youngest tiers. They are always about to be replaced, and cheap to pack.
+    young: BTreeSet<String>,
     passing: Option<BTreeSet<String>>,
     wait: Option<Duration>,
 }
@@ -61,8 +61,8 @@ impl<K: Maker> Stacking<'_, K> {
             let added = Vec::from_iter(to_come.extract_if(.., |it| it.0 == tier).map(|it| it.1));
             let files = added.iter().filter(|it| it.as_pack().is_none()).flat_map(Member::files);
             let files = BTreeSet::from_iter(files.map(String::from));
-            if tier == Tier::Raw {
-                progress.raw.clone_from(&files);
+            if tier >= Tier::Young {
+                progress.young.extend(files.iter().cloned());
             }
             stack.extend(added);
             let kind = PackKind::Cumulative(tier);
@@ -159,13 +159,13 @@ impl<K: Maker> Stacking<'_, K> {
         [Member::from(pack.with_members(inside))].into_iter().chain(outside).collect()
     }
 
-    /// Takes out of `members` the files with summaries that are likely to be replaced before a pack of them has paid.
+    /// Takes out of `members` the large files that are likely to be replaced before a pack of them has paid.
     async fn take_passing(
         &self,
         members: &mut Vec<Member<K::Manifest>>,
-        Progress { raw, passing, .. }: &mut Progress,
+        Progress { young, passing, .. }: &mut Progress,
     ) -> Vec<Member<K::Manifest>> {
-        let may_pass = |it: &Member<_>| matches!(it, Member::File(key) if !raw.contains(key));
+        let may_pass = |it: &Member<_>| matches!(it, Member::File(key) if !young.contains(key));
         let Some(merger) = self.merger.filter(|_| members.iter().any(may_pass)) else {
             return Vec::new();
         };

@@ -221,16 +221,22 @@ async fn open_packs_that_were_read_so_long_ago_that_they_may_be_gone_are_not_use
 }
 
 #[tokio::test(start_paused = true)]
-async fn files_that_are_about_to_be_replaced_get_no_open_pack_and_are_soon_looked_at_again() {
+async fn only_young_files_get_an_open_pack_just_before_they_are_replaced_and_the_rest_wait() {
     let (store, nodes) = farm(0, Profile::near(), 1, SENSOR_DATA).await;
     for id in 0..3 {
-        nodes[0].write(&rows(id..id + 1)).await;
+        nodes[0].write(&rows(2 * id..2 * id + 2)).await;
     }
+    sleep(seconds(20)).await;
     let Node { member, tables, merger, jobs, .. } = &nodes[0];
     let packer = Packer::new(tables.clone(), member.bucket().clone(), BySize, Pace::default())
         .beside(&Compactor::new(member.clone(), merger.clone(), jobs.clone()));
     let round = packer.tend(&readings()).await.unwrap();
     assert_eq!((store.contents("packs/").len(), round.at_latest), (0, Some(seconds(5))));
+    for id in 10..15 {
+        nodes[0].write(&rows(id..id + 1)).await;
+    }
+    packer.tend(&readings()).await.unwrap();
+    assert_eq!(files_of_tops(&*on_a_new_node(&store, &nodes[0]).await), [5]);
 }
 
 #[tokio::test(start_paused = true)]
