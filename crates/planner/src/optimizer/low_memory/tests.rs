@@ -85,7 +85,7 @@ async fn low_memory_plans_give_the_same_answers() {
 
 #[tokio::test]
 async fn low_memory_plans_fit_where_the_usual_ones_do_not() {
-    let (small, large) = (session(4_000_000, 32 << 20), session(4_000_000, usize::MAX));
+    let (small, large) = (session(12_000_000, 32 << 20), session(12_000_000, usize::MAX));
     for sql in ["SELECT median(x) FROM t", "SELECT k, median(x) FROM t GROUP BY k ORDER BY k"] {
         assert!(answer(&small, sql, false).await.is_err(), "{sql}");
         let expected = answer(&large, sql, false).await.unwrap();
