@@ -74,6 +74,7 @@ Between once and twice it is spread, and can be slower than it was.
 - **Copies of a hash join share their small side.** DataFusion keeps it across new children, which did no harm while every copy had the same one. With parcels each tile was joined to the first tile's rows. The generated queries found it on their second seed.
   A join also keeps that side for as long as it lives, so each turn now runs a copy that is dropped.
 - **The node that answers may hear of a stage before it hears of that stage's input.** It would then have run a small `WITH` a second time. This was found by reading.
+- More seeds found an older fault: a merge join could not test `EXISTS` on a time, since DataFusion compares no times with a zone there.
 - **Counts of series came from the table's largest file, even if that had no copy yet.** One large file that waited for upkeep then ruled out every plan of two passes.
 - **Taking unknown keys for as many as the rows** made `GROUP BY sensor, ntile` cost hours in both plans, and hid the difference between them. Estimates now guess. Choices that could run a task out of memory do not.
 

@@ -14,11 +14,16 @@ use apiary_dialect::limits::{counting_keys, real_condition};
 use apiary_dialect::workarounds::ForgetExec;
 use apiary_exec::tree::Walk;
 use arrow::compute::SortOptions;
+use arrow::datatypes::DataType;
 use datafusion::common::tree_node::Transformed;
-use datafusion::common::{JoinSide, NullEquality, Result, ScalarValue, internal_datafusion_err};
+use datafusion::common::{
+    JoinSide, JoinType, NullEquality, Result, ScalarValue, internal_datafusion_err,
+};
 use datafusion::config::ConfigOptions;
 use datafusion::logical_expr::Operator;
-use datafusion::physical_expr::expressions::{BinaryExpr, Column, UnKnownColumn, is_not_null, lit};
+use datafusion::physical_expr::expressions::{
+    BinaryExpr, CastExpr, Column, UnKnownColumn, is_not_null, lit,
+};
 use datafusion::physical_expr::{LexOrdering, PhysicalExpr, PhysicalSortExpr, conjunction};
 use datafusion::physical_expr_common::physical_expr::is_volatile;
 use datafusion::physical_optimizer::PhysicalOptimizerRule;
@@ -77,7 +82,8 @@ fn merge_join(join: &HashJoinExec, like: &Plan, options: &ConfigOptions) -> Resu
     let partitions = like.output_partitioning().partition_count();
     let is_partitioned = *join.partition_mode() == PartitionMode::Partitioned;
     let on = join.on().iter().map(|(left, right)| {
-        Ok((with_one_zero(left, join.left())?, with_one_zero(right, join.right())?))
+        let key = |key, side| without_a_zone(with_one_zero(key, side)?, side, *join.join_type());
+        Ok((key(left, join.left())?, key(right, join.right())?))
     });
     let on = on.collect::<Result<Vec<_>>>()?;
     let must_deal = (!is_partitioned || on != join.on()) && partitions > 1;
@@ -131,6 +137,19 @@ fn with_one_zero(key: &Arc<dyn PhysicalExpr>, side: &Plan) -> Result<Arc<dyn Phy
         return Ok(key);
     }
     Ok(Arc::new(BinaryExpr::new(key, Operator::Plus, lit(ScalarValue::new_zero(&data_type)?))))
+}
+
+/// A merge join that only asks whether a row has a match cannot compare times that have a zone.
+fn without_a_zone(
+    key: Arc<dyn PhysicalExpr>,
+    side: &Plan,
+    kind: JoinType,
+) -> Result<Arc<dyn PhysicalExpr>> {
+    let has_zone = matches!(key.data_type(&side.schema())?, DataType::Timestamp(_, Some(_)));
+    match has_zone && kind != JoinType::Inner && !kind.is_outer() {
+        true => Ok(Arc::new(CastExpr::new(key, DataType::Int64, None))),
+        false => Ok(key),
+    }
 }
 
 pub fn repartition_like(plan: Plan, like: &Plan) -> Result<Plan> {

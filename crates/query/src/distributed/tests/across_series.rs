@@ -280,3 +280,15 @@ async fn a_join_lets_go_of_its_small_side_when_its_turn_is_over() {
     assert!(!collect(Arc::clone(&turns), rig.context()).await.unwrap().is_empty());
     assert_eq!(rig.runtime.memory_pool.reserved(), 0);
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn a_merge_join_finds_whether_a_time_has_a_match() {
+    let mut rig = rig_of(files()).await;
+    for test in ["EXISTS", "NOT EXISTS"] {
+        let sql = format!(
+            "SELECT count(*), sum(id) FROM t a WHERE sensor < 100 AND {test}
+               (SELECT 1 FROM t b WHERE b.sensor < 50 AND b.field = a.field AND b.ts = date_trunc('minute', a.ts))"
+        );
+        plans_that_agree(&mut rig, &sql, &[sizes(0)]).await;
+    }
+}
