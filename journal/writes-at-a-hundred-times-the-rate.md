@@ -50,7 +50,7 @@ A round began eight merges of 16 files, ran two at once, and waited for all thei
 | and the merges, two at once | 7 | 1.0 | all | 500 to 860, level | 3,820 |
 | four at once | | 0.8 | 96% | 410 to 620 | 3,820 |
 
-In the simulation, where computing takes no time, the tail settles at 160 to 280 files. With 250,000 keyed rows a second at a flush of 1 s, the share of new bytes that were merged rose from 9% to 98%.
+In the simulation, where computing takes no time, the tail settles at 110 to 190 files, after a peak of 625 in the first ten seconds. With 250,000 keyed rows a second at a flush of 1 s, the share of new bytes that were merged rose from 9% to 98%.
 
 **Keeping up costs what the pins saved.** Each job has idle nodes poll the board, which took $410 of the last row, and merged files are now large enough for summaries, which took $220.
 Every heavy merge in a rush was a job in those runs. Now only those are that would fill the link for seconds.
