@@ -21,7 +21,10 @@ A batch of 31,250 rows filled it alone, and merges waited behind the writers.
 | after: 250,000 untidy lines, flush 5 s, at a load of 155 | all | 2.6, 6.2 | 3.5 | 0.13 |
 
 The next ceiling is the committer's processor: each request is compared with every file of its time, twice. When it was starved of that, at a flush of 1 s, versions fell from 3 a second to 2 and the rows a second stayed.
-No run offered more than the nodes could take, since the rig gave out first. So that throughput levels off beyond the new ceiling is argued, and not measured.
+
+**Beyond that, acknowledged rows still fall.** With 160 keyed files a second of 1,000 rows each, two runs acknowledged 32,000 and 29,000 rows a second, and committed about 100,000. Most writes timed out, and were sent again.
+A version took 1.5 to 2.8 s, mostly between the arrival of its requests and its upload, and nothing was merged. The committer got 0.14 cores, with the rig and the nodes taking three of four that others used too.
+Whether it lacked the processor, or waited for ranges that had left its cache, was not found out. The earlier build was not run at this load.
 
 ## A third PUT, and versions read whole
 
