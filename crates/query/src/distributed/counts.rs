@@ -80,8 +80,11 @@ pub(super) struct Counter<'a> {
     /// The filters and aggregates that nothing above takes rows from.
     last: BTreeSet<usize>,
     rows: RefCell<BTreeMap<usize, f64>>,
-    values: RefCell<BTreeMap<(usize, usize, Option<u64>), Option<Values>>>,
+    values: RefCell<BTreeMap<ScannedColumn, Option<Values>>>,
 }
+
+/// A scan's address, one of its columns, and the microseconds of the buckets that it is put in.
+type ScannedColumn = (usize, usize, Option<u64>);
 
 fn address(plan: &Plan) -> usize {
     Arc::as_ptr(plan).addr()

@@ -123,11 +123,11 @@ impl<M: Manifest> OpenPacks<M> {
     pub(super) fn on_top_of(&self, index: &Stored<M>, lost: &BTreeSet<String>) -> Index<M> {
         let (mut tops, mut seen) = (index.index.0.clone(), BTreeSet::new());
         for (pack, names) in self.records.iter().filter(|(pack, _)| !lost.contains(&pack.stem)) {
-            let is_free = |name| match name {
-                &Name::File(ref key) => !index.has_file(key) && seen.insert(key),
+            let are_free = names.iter().all(|name| match name {
+                Name::File(key) => !index.has_file(key) && seen.insert(key),
                 Name::Stem(stem) => tops.iter().any(|it| it.stem == *stem) && seen.insert(stem),
-            };
-            if !names.iter().all(is_free) {
+            });
+            if !are_free {
                 continue;
             }
             let members = names.iter().filter_map(|name| match name {

@@ -213,8 +213,11 @@ impl Wanted {
                 let apart = cell.iter().map(|it| when(!is_whole.clone(), it.clone()).end());
                 let apart = apart.collect::<Result<Vec<_>>>()?;
                 let few = ranked(cells, "rank{}", &apart)?.filter(is_in_time(ident("rank{}")))?;
-                let few =
-                    ranked(ranked(few, "among_all{}", &[])?, "among_alike{}", &[is_whole.clone()])?;
+                let few = ranked(
+                    ranked(few, "among_all{}", &[])?,
+                    "among_alike{}",
+                    std::slice::from_ref(&is_whole),
+                )?;
                 let among_whole = ident("among_all{}") + lit(1u64) - ident("among_alike{}");
                 few.filter(is_whole.or(is_in_time(among_whole)))?
             }

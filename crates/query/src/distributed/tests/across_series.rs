@@ -191,12 +191,16 @@ fn read_twice(rng: &mut ChaCha8Rng) -> String {
 fn vary(seed: u64, sizes: Sizes) -> Sizes {
     let usual = Approach {
         reads_twice: true,
-        sends_parcels: seed % 5 > 0,
+        sends_parcels: !seed.is_multiple_of(5),
         shifts_tiles: true,
-        shuffles_widely: seed % 3 == 0,
+        shuffles_widely: seed.is_multiple_of(3),
     };
-    let approach = if seed % 4 == 0 { approach(seed / 4) } else { Some(usual) };
-    Sizes { approach, task_bytes: 1..if seed % 3 == 0 { 1 << 10 } else { 1 << 30 }, ..sizes }
+    let approach = if seed.is_multiple_of(4) { approach(seed / 4) } else { Some(usual) };
+    Sizes {
+        approach,
+        task_bytes: 1..if seed.is_multiple_of(3) { 1 << 10 } else { 1 << 30 },
+        ..sizes
+    }
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
