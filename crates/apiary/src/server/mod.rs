@@ -241,8 +241,10 @@ async fn live(options: &Options, build: Build) -> Result<Ending> {
         Some(cache_dir) => SpillDir::claim(cache_dir, &env).await,
         None => None,
     };
-    let (node, _worker) = assemble(bucket, settings, options, build, spill_dir.as_ref())?;
+    let (node, worker) = assemble(bucket, settings, options, build, spill_dir.as_ref())?;
     let node = Arc::new(node);
+    // It is dropped before the node, or the worker would see its connection close and report a crash.
+    let _worker = worker;
     let _renumbering = spill_dir.as_ref().map(|dir| dir.follow_renumbering(&node.member));
     let _describing = host::describe(&node.member, options, scheme, address);
     let alerts =
