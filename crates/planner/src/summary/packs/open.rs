@@ -69,7 +69,8 @@ pub fn tiers<'a>(
 
 /// Whether a plain `pack` may be in a cumulative one at `now`.
 pub fn can_accumulate(snapshot: &Snapshot, pack: &Pack, now: i64) -> bool {
-    let pack = Summarised::pack(pack, snapshot.definition());
+    let pack =
+        Summarised::pack(pack, snapshot.definition()).map(|it| it.with_empty_series(snapshot));
     pack.is_some_and(|it| it.has_latest_by_series(snapshot) && !is_ahead(&it.span, now))
 }
 
