@@ -50,6 +50,9 @@ const LAST_WORD_LIMIT: Duration = Duration::from_secs(1);
 /// How long an answer is held back for the commit of a write that was cut short to be decided.
 const SETTLE_LIMIT: Duration = Duration::from_secs(30);
 
+/// The least `statement_timeout` in a failed transaction. One that has just failed it must not keep it from being ended.
+const TIME_TO_ROLL_BACK: Duration = Duration::from_secs(1);
+
 /// A client that has been let in.
 pub(super) struct Login {
     pub(super) node: Arc<Node>,
@@ -241,7 +244,10 @@ impl Session {
     /// Dropping the answer stops its query, on this node or in the swarm.
     async fn answer_unless_stopped(&mut self, message: Message, inbox: &mut Inbox) -> Result<()> {
         let (cancelled, env) = (self.login.seat.cancelled(), self.login.node.env().clone());
-        let (began, limit) = (env.now(), self.login.settings.statement_timeout());
+        let (began, mut limit) = (env.now(), self.login.settings.statement_timeout());
+        if self.transaction.check_not_failed().is_err() {
+            limit = limit.map(|it| it.max(TIME_TO_ROLL_BACK));
+        }
         let uninterrupted = self.uninterrupted.clone();
         let demands;
         (self.demands, demands) = mpsc::unbounded();
