@@ -46,7 +46,7 @@ async fn sorts_windows_and_groups_full_of_ties_agree_with_duckdb() {
 async fn everyday_sql_has_the_answer_that_postgres_and_duckdb_agree_on() {
     // The second farm is large enough for pre-evaluation.
     let size =
-        Everyday { farms: 4, farm_queries: 300, spread_every: 5, at_once: 8, ask: Vec::new() };
+        Everyday { farms: 4, farm_queries: 300, spread_every: 3, at_once: 8, ask: Vec::new() };
     let tally = everyday::run(RigConfig { seed: 2, ..config() }, &size).await.unwrap();
     println!("{tally}");
     assert!(tally.wrong.is_empty());
