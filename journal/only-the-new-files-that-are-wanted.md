@@ -68,7 +68,9 @@ The trait `Prefetcher`, the count of announcements in vain, `surely_read`, and t
 | then, and again after the list | Three plans, which [had been deleted](planning-over-many-files.md) |
 | **as it arrives, if it wants none of the newest files and rules out the present, or the tables are quiet** | chosen: two plans. If its files have changed after all, the real plan fetches them a round late |
 
-Such a plan asks for footers in round 1, beside the id's slot. A file may kill its reader, so the reader looks into nothing until the id is known to have no job.
+Such a plan first asked for footers in round 1, beside the id's slot, and looked into nothing until the id was known to have no job, since a file may kill its reader.
+That failed `a_node_that_joins_a_job_opens_no_file_to_plan_its_query`, which sees fetches, and no test on real nodes could see decoding as strictly. So the plan now waits for the id's slot.
+A question with an id starts about 40 ms later (guessed), and the figures here and on the whole farm are from before that. f340521e has the earlier design.
 A trace showed footers in round 1 and pages still waiting for the real plan, since pages were fetched ahead only where summaries were read. Now they also are for a light scan that has no limit.
 
 ## What each change gains by itself

@@ -16,7 +16,7 @@ use crate::{early, new_files, packer, pg_catalog, plan, planning, read_ahead, vi
 
 fn handlers() -> Vec<Handler> {
     let mut handlers = vec![
-        handler::<early::AllowDecoding>(),
+        handler::<early::OpenSmallTables>(),
         handler::<early::OptimiseEarly>(),
         handler::<new_files::FetchNewFiles>(),
         handler::<packer::Merge>(),

@@ -15,7 +15,6 @@ use apiary_upkeep::packs::Pace;
 use chrono::{DateTime, Utc};
 use datafusion::execution::SessionState;
 use serde::{Deserialize, Serialize};
-use tokio_util::sync::CancellationToken;
 
 use crate::optimised::{Optimised, Snapshots};
 use crate::request::Request;
@@ -31,8 +30,6 @@ pub(crate) struct Early {
     start_time: Option<DateTime<Utc>>,
     /// How many names the optimiser has made up for its columns. Those that it makes up later must be others.
     aliases_used: usize,
-    /// Is cancelled once the query's id is known to have no job.
-    pub(crate) hold: CancellationToken,
     /// The versions for which [new files](crate::new_files) have been asked for.
     pub(crate) recent: OnceLock<Snapshots>,
 }
@@ -97,15 +94,18 @@ impl Early {
     }
 }
 
-/// Says that the query's id has no job.
+/// Fetches the files of a query's small tables together. Planning runs its small parts one after another, and only
+/// then comes to the large table.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct AllowDecoding(pub(crate) Held<Early>);
+pub(crate) struct OpenSmallTables(pub(crate) Held<Early>);
 
-impl Call for AllowDecoding {
+impl Call for OpenSmallTables {
     type Reply = ();
 
-    async fn run(self, _: Context) -> Result<()> {
-        self.0.get()?.hold.cancel();
+    async fn run(self, cx: Context) -> Result<()> {
+        let (early, resources) = (self.0.get()?, cx.resources());
+        let small = early.tables.values().filter(|it| is_small(it));
+        small.flat_map(|it| it.newest_files()).for_each(|file| resources.start_opening(file));
         Ok(())
     }
 }
@@ -122,10 +122,7 @@ impl Call for OptimiseEarly {
     async fn run(self, cx: Context) -> Result<Self::Reply> {
         let (mut state, tables) = (self.session.open(&cx)?, self.session.tables.by_name()?);
         state.config_mut().options_mut().extensions.insert(cx.rewrites());
-        let (resources, is_distant) = (cx.resources(), !cx.resources().bucket.is_near());
-        // Planning runs the small parts of a query one after another, and only then comes to the large table.
-        let small = tables.values().filter(|it| is_distant && tables.len() > 1 && is_small(it));
-        small.flat_map(|it| it.newest_files()).for_each(|file| resources.start_opening(file));
+        let is_distant = !cx.resources().bucket.is_near();
         let optimise = async move {
             let Some(first) = Optimised::of_sql(&state, &self.sql, &tables).await? else {
                 return Ok(None);
@@ -149,8 +146,8 @@ impl Call for OptimiseEarly {
                 true => wants_the_past_of(&optimised)?,
                 false => BTreeSet::new(),
             };
-            let (hold, recent) = Default::default();
-            let early = Early { optimised, tables, start_time, aliases_used, hold, recent };
+            let recent = OnceLock::new();
+            let early = Early { optimised, tables, start_time, aliases_used, recent };
             Ok(are_all_replaced.then(|| Begun { early: Held::new(early), wants_the_past_of }))
         };
         let optimise = cx.run(optimise);

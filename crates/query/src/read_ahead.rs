@@ -20,7 +20,7 @@ use futures::FutureExt;
 use futures::future::{OptionFuture, try_join_all};
 use serde::{Deserialize, Serialize};
 
-use crate::early::{AllowDecoding, Begun, Early, is_small};
+use crate::early::{Begun, Early, OpenSmallTables, is_small};
 use crate::new_files::{FetchNewFiles, has_time_to_spare};
 use crate::optimised::Optimised;
 use crate::plan::Anticipate;
@@ -86,7 +86,7 @@ impl<'a> Meanwhile<'a> {
         Early::of(self.request, &snapshots, self.permit).await
     }
 
-    /// Reads ahead. No file is looked into until `has_no_job` says so. Dropping this stops the planning, and leaves
+    /// Reads ahead. No file is opened until `has_no_job` says so. Dropping this stops the planning, and leaves
     /// the reads that are under way for the query to take over.
     pub(crate) async fn read_ahead(
         &self,
@@ -112,18 +112,18 @@ impl<'a> Meanwhile<'a> {
                     self.until_recent().await.ok()?.into_iter().map(|it| it.0).collect()
                 }
             };
-            (early.is_some() || has_no_job.clone().await).then_some(())?;
+            has_no_job.clone().await.then_some(())?;
             let build =
                 rewrites.allows(Rewrite::KeptPartials).then(|| self.tables.member().build());
-            let plan = plan_against(client, self.request, &snapshots, early.clone(), build);
-            let allow = async {
-                let early = early.clone()?;
-                has_no_job.await.then_some(())?;
-                client.call(AllowDecoding(early)).await.ok()
-            };
-            tokio::join!(biased; allow, plan).1.ok()
+            plan_against(client, self.request, &snapshots, early.clone(), build).await.ok()
         };
-        drop(tokio::join!(biased; new_files, plan));
+        let small_tables = async {
+            let is_distant = !self.tables.member().bucket().is_near();
+            let early = early.clone().filter(|_| is_distant && self.names.len() > 1)?;
+            has_no_job.clone().await.then_some(())?;
+            client.call(OpenSmallTables(early)).await.ok()
+        };
+        drop(tokio::join!(biased; small_tables, new_files, plan));
     }
 
     /// The states that the node last saw, if later ones are likely to have the same files and packs for the query.
@@ -175,7 +175,6 @@ async fn plan_against(
 pub(crate) struct ReadAhead {
     session: Session,
     sql: String,
-    /// Without it, the query's id is already known to have no job.
     early: Option<Held<Early>>,
     /// The build whose kept partial results the query may read, if any.
     keeps_partials: Option<Build>,
@@ -192,9 +191,7 @@ impl Call for ReadAhead {
         let (snapshots, early) =
             (session.tables.snapshots()?, early.map(|it| it.get()).transpose()?);
         let packs = Some(resources.packs.of(snapshots.iter().map(|it| &**it).collect()).await);
-        cx.account()
-            .traffic()
-            .read_ahead(&resources.bucket, early.as_ref().map(|it| it.hold.clone()));
+        cx.account().traffic().read_ahead(&resources.bucket);
         let permit = resources.runner.admit_at_once(cx.account());
         let mut state = session.open_within(&cx, &permit)?;
         state.config_mut().options_mut().extensions.insert(Rewrites::default());

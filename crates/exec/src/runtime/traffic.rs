@@ -9,7 +9,6 @@ use std::sync::{Arc, OnceLock};
 
 use apiary_bucket::Bucket;
 use object_store::ObjectStore;
-use tokio_util::sync::CancellationToken;
 
 use super::with_current_query;
 
@@ -26,7 +25,7 @@ tokio::task_local! {
 #[derive(Debug, Default)]
 pub struct Traffic {
     bulk: OnceLock<Bucket>,
-    ahead: OnceLock<(Bucket, Option<CancellationToken>)>,
+    ahead: OnceLock<Bucket>,
     fetched_bytes: AtomicU64,
 }
 
@@ -41,18 +40,9 @@ impl Traffic {
         BACKGROUND.scope(bucket.bulk(), work).await
     }
 
-    /// Has all its fetches [read ahead](Bucket::reading_ahead) for another statement. It looks into nothing that it has
-    /// fetched until the `hold`, if there is one, is cancelled.
-    pub fn read_ahead(&self, bucket: &Bucket, hold: Option<CancellationToken>) {
-        self.ahead.get_or_init(|| (bucket.reading_ahead(), hold));
-    }
-
-    /// Waits until the query of this thread may look into files.
-    pub async fn until_it_may_decode() {
-        let ahead = with_current_query(|query| query.account.traffic().ahead.get().cloned());
-        if let Some((_, Some(hold))) = ahead.flatten() {
-            hold.cancelled().await;
-        }
+    /// Has all its fetches [read ahead](Bucket::reading_ahead) for another statement.
+    pub fn read_ahead(&self, bucket: &Bucket) {
+        self.ahead.get_or_init(|| bucket.reading_ahead());
     }
 
     /// Makes all its fetches bulk.
@@ -81,7 +71,7 @@ impl Traffic {
     pub fn bulk_store_for(bytes: u64) -> Option<Arc<dyn ObjectStore>> {
         let bulk = with_current_query(|query| {
             let Traffic { bulk, ahead, fetched_bytes, .. } = query.account.traffic();
-            if let Some((ahead, _)) = ahead.get() {
+            if let Some(ahead) = ahead.get() {
                 return Some(ahead.clone());
             }
             let bulk = bulk.get()?;

@@ -407,7 +407,6 @@ impl Reader {
             Some(bytes) => bytes.clone(),
             None => self.fetch(file, range.clone()).await?,
         };
-        Traffic::until_it_may_decode().await;
         end.start = start;
         // A small file then shares one buffer with what waits to be written to the disk.
         end.bytes = match end.bytes.is_empty() {
@@ -473,7 +472,6 @@ impl Reader {
             self.chunks.insert(key(&range), chunk.clone());
             found.push((range, chunk));
         }
-        Traffic::until_it_may_decode().await;
         Ok(found)
     }
 

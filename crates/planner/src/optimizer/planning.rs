@@ -6,7 +6,7 @@ use std::time::Duration;
 use apiary_bucket::Env;
 use apiary_exec::error::{Error, ErrorKind, UnreadableFile, cause, root_of};
 use apiary_exec::runtime::batches::{conform, without_views};
-use apiary_exec::runtime::{Class, Traffic, cancel};
+use apiary_exec::runtime::{Class, cancel};
 use apiary_exec::scan;
 use arrow::array::RecordBatch;
 use arrow::compute::concat_batches;
@@ -65,7 +65,6 @@ impl Planning {
             return Ok(None);
         }
         let _opening = self.open_ahead(&physical);
-        Traffic::until_it_may_decode().await;
         let physical = interval_join::wherever_it_suits(Arc::clone(&physical))?.unwrap_or(physical);
         let schema = physical.schema();
         let batches = match fusion::collect(physical, self.state.task_ctx()).await {

@@ -5,14 +5,13 @@ use std::time::Duration;
 
 use apiary_bucket::Verb;
 use apiary_bucket::sim::Profile;
-use apiary_query::Request;
 use apiary_table::{OnMatch, TableName};
 use arrow::array::{Int64Array, RecordBatch};
 use arrow::compute::cast;
 use futures::future::try_join_all;
 use tokio::sync::mpsc;
 
-use crate::{Node, cells, store};
+use crate::{Node, store};
 
 const MANIFESTS: &str = "manifests/t/";
 
@@ -151,7 +150,7 @@ async fn a_query_fetches_only_the_new_files_that_have_rows_of_its_series_and_tim
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_question_about_the_past_is_read_for_at_once_and_not_decoded_until_its_id_is_known() {
+async fn a_question_about_the_past_is_read_for_before_the_ledger_has_answered() {
     let store = store();
     let (writer, reader) = (Node::start(&store), Node::start(&store));
     busy_table(&writer, 0..70).await;
@@ -163,18 +162,13 @@ async fn a_question_about_the_past_is_read_for_at_once_and_not_decoded_until_its
     // By then it goes by the manifest list.
     reader.bucket.env().sleep(Duration::from_secs(3)).await;
 
-    let (misses, env) = (reader.engine.load().cache.misses, reader.bucket.env());
     let mut reads = watch(&reader, |key| !key.contains("/data/"));
     let sql = "SELECT count(x) FROM t WHERE ts < '1970-01-01 00:01' AND s > (SELECT min(x) FROM t WHERE ts < '1971-01-01' AND x > 0.5)";
-    let request = Request { sql: sql.into(), query_id: Some("q".into()), ..Request::default() };
-    let ask = async { cells(reader.engine.execute(request).await?).await };
     let opened = async {
         while next(&reader, &mut reads).await != old {}
-        env.sleep(Duration::from_millis(500)).await;
-        assert_eq!(reader.engine.load().cache.misses, misses, "a footer has been read");
         reader.link.heal();
     };
-    assert_eq!(tokio::join!(ask, opened).0.unwrap(), [["59"]]);
+    assert_eq!(tokio::join!(reader.ask(sql), opened).0.unwrap(), ["59"]);
     let others = std::iter::from_fn(|| reads.try_recv().ok()).filter(|it| *it != old);
     assert_eq!(Vec::from_iter(others.filter(|it| it.contains("/data/"))), [""; 0]);
 }
