@@ -239,9 +239,8 @@ impl<'a> Cutter<'a> {
             let number = self.held.marked.len();
             self.held.marked.insert(name.to_owned(), Mark::Held { number }.on(stored));
         }
-        let plan = Arc::clone(&self.held.marked[name]);
-        let sliced = plan.children()[0].is::<RepartitionExec>();
-        Ok(Marked { plan, sliced })
+        let sliced = self.held.is_shuffled(result);
+        Ok(Marked { plan: Arc::clone(&self.held.marked[name]), sliced })
     }
 
     /// The `join` with this `large` side, which is sent the small one in parcels if it is shared by tiles.

@@ -75,6 +75,11 @@ impl Results {
         })
     }
 
+    /// Whether each task reads only a slice of `result`, whose layout is settled.
+    pub(super) fn is_shuffled(&self, result: &Plan) -> bool {
+        self.layouts[name_of(result)].keys(result).is_some()
+    }
+
     /// How to slice the inputs of `operator`, which needs equal keys together, if one of those keys comes only from
     /// results that can be stored by it. From now on they are.
     pub(super) fn without_shuffle(
