@@ -19,3 +19,4 @@ mod shuffles;
 mod stragglers;
 mod swarm;
 mod uneven;
+mod wide_storms;
