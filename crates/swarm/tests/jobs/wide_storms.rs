@@ -27,6 +27,19 @@ async fn start(seed: u64, nodes: usize) -> (Arc<Swarm>, &'static str) {
     let all = Vec::from_iter(all.map(|it| swarm.node(it)));
     join_all(all.iter().map(|it| it.member.joined())).await;
     swarm.env().sleep(secs(60.0)).await;
+    for client in 0..var("BUSY", 0) {
+        let (jobs, env) = (swarm.node(0).jobs, swarm.env().clone());
+        let ask = async move {
+            for turn in 0.. {
+                let spec = Sum::of(nodes, 0.5).spec(Kind::Query);
+                let id = format!("other-{client}-{turn}");
+                let answer = async { jobs.submit(&id, spec).await?.wait().await };
+                env.timeout(secs(60.0), answer).await;
+                env.sleep(secs(0.5)).await;
+            }
+        };
+        swarm.env().spawn(ask).detach();
+    }
     (swarm, name)
 }
 
@@ -53,7 +66,7 @@ async fn storm(seed: u64) {
         let well = Vec::from_iter(swarm.alive().into_iter().filter(|it| !hurt.lock().contains(it)));
         well[below(well.len())]
     };
-    let is_left = below(4) == 0;
+    let is_left = below(4) == 0 && var("BUSY", 0) == 0;
     let ask = async |first: bool| loop {
         let node = well();
         if first {
@@ -80,7 +93,7 @@ async fn storm(seed: u64) {
     };
     let fault = async |_| {
         env.sleep(secs(0.5 + below(80) as f64 / 10.0)).await;
-        let (aim, kind) = (below(5), below(9));
+        let (aim, kind) = (below(5), var("KIND", below(9) as u64) as usize);
         let runners = |later: bool| {
             let runs = swarm.runs.lock();
             let runs = runs.iter().rev().filter(|it| (it.1.stage > 0) == later);
@@ -93,7 +106,7 @@ async fn storm(seed: u64) {
             3 => Vec::from_iter((0..nodes / 10).map(|_| well())),
             _ => Vec::from_iter((0..nodes / 4).map(|_| well()).chain([*asked.lock()])),
         };
-        victims.retain(|it| hurt.lock().insert(*it));
+        victims.retain(|it| (*it > 0 || var("BUSY", 0) == 0) && hurt.lock().insert(*it));
         let names = ["kill", "restart", "fresh", "pause", "cut", "stall", "stuck", "broken", "noput"];
         log.lock().push(format!("{:.1?} {} aim{aim} x{}", env.since(began), names[kind], victims.len()));
         *last.lock() = env.now();
