@@ -33,16 +33,9 @@ impl<'a> Helpers<'a> {
             Standing::Ended { by, .. } => by == By::Another,
         });
         let relays = BTreeSet::from_iter(scene.relays.iter().map(|it| it.seen.node()));
-        // A node whose relay is still awaited, or has gone to another, may have stuck since its own task ended.
-        let mut doubted = BTreeSet::new();
-        for seen in scene.relays.iter().map(|it| &it.seen) {
-            let has_won = |node: &NodeId| seen.standing.has_ended() && *node == seen.node();
-            doubted.extend(seen.dealt_to().chain([seen.owner]).filter(|it| !has_won(it)));
-        }
         let mut fit = Vec::from_iter(scene.tasks.iter().filter(|it| !lagging.contains(&it.owner)));
         fit.sort_by_cached_key(|it| {
-            let is_relay = (doubted.contains(&it.owner), relays.contains(&it.owner));
-            (is_relay, !it.standing.has_ended(), endings([*it]))
+            (relays.contains(&it.owner), !it.standing.has_ended(), endings([*it]))
         });
         lagging.retain(|it| !refused.contains(it));
         if slow.is_empty() || lagging.len() * timings.worth_fetching_one_in < scene.tasks.len() {

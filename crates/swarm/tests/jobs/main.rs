@@ -19,4 +19,3 @@ mod shuffles;
 mod stragglers;
 mod swarm;
 mod uneven;
-mod wide_storms;

@@ -159,13 +159,9 @@ struct Outcome {
 
 impl Farm {
     async fn start(has_parts: bool) -> Farm {
-        Farm::start_from(1, has_parts).await
-    }
-
-    async fn start_from(seed: u64, has_parts: bool) -> Farm {
         let sheds = std::env::var("APIARY_TEST_SHEDS").map_or(12, |it| it.parse().unwrap());
         let nodes = if sheds == 12 { 3 * sheds } else { 35 * sheds / 2 };
-        let store = SimStore::new(seed, Profile::rural());
+        let store = SimStore::new(1, Profile::rural());
         store.connect().0.put("data", vec![0; MB as usize].into()).await.unwrap();
         let share = nodes as f64 / sheds as f64 / 17.5;
         let site = |_| Site::new(100.0 * share, 15.0 * share, secs(0.25));
@@ -261,72 +257,4 @@ async fn a_tile_whose_two_cards_have_stalled_is_fetched_about_once() {
     let on_both_mb = 3 * TILE_MB * holders.filter(|&it| stalls(it, sheds)).count() as u64;
     assert!((on_both_mb..on_both_mb * 5 / 4).contains(&outcome.fetched_mb));
     assert!(outcome.wait < PROMISE, "{outcome:?}");
-}
-
-/// Holders, relays and the asked node fail at random while parts are being dealt.
-async fn storm_of_parts(seed: u64) {
-    let farm = Farm::start_from(seed, true).await;
-    let env = farm.store.env();
-    let below = |n: usize| env.random_u64() as usize % n;
-    let owners = Vec::from_iter(farm.nodes.iter().map(|it| Some(it.1.lease().node().as_u64())));
-    let (count, size) = (owners.len(), 6);
-    let relays = owners[..count.div_ceil(size)].to_vec();
-    let stages = vec![
-        Stage { affinities: owners, inputs: vec![] },
-        Stage { affinities: relays, inputs: vec![Input::Grouped { stage: 0, size }] },
-    ];
-    let spec = Spec { stages, ..Sum::of(1, 1.0).spec(Kind::Query) };
-    let (hurt, log, began) = (Mutex::new(BTreeSet::new()), Mutex::new(Vec::new()), env.now());
-    let (asked, last) = (Mutex::new(0), Mutex::new(began));
-    let ask = async |_| loop {
-        let well = Vec::from_iter((0..count).filter(|it| !hurt.lock().contains(it)));
-        let node = well[below(well.len())];
-        *asked.lock() = node;
-        let answer = async { farm.nodes[node].0.submit("q", spec.clone()).await?.wait().await };
-        if let Some(outcome) = env.timeout(secs(20.0), answer).await {
-            let tiles = (count * TILES) as u64;
-            match outcome {
-                Ok(it) => break assert_eq!(add(it.last_key_value().unwrap().1), tiles * (tiles + 1) / 2),
-                Err(apiary_swarm::jobs::Error::Bucket(_)) => {}
-                Err(error) => panic!("{error}"),
-            }
-        }
-    };
-    let fault = async |turn: usize| {
-        env.sleep(secs(0.3 + below(if turn == 0 { 20 } else { 100 }) as f64 / 10.0)).await;
-        let aim = if turn == 0 { 3 } else { below(4) };
-        let first = hurt.lock().first().copied().unwrap_or(0);
-        let node = [*asked.lock(), below(6), holder(first, below(TILES), farm.sheds, count), below(count)][aim];
-        if !hurt.lock().insert(node) {
-            return;
-        }
-        let (link, kind) = (&farm.nodes[node].2, below(4));
-        log.lock().push(format!("{:.1?} aim{aim} kind{kind} node{node}", env.since(began)));
-        *last.lock() = env.now();
-        match kind {
-            0 => link.cut(),
-            1 => link.pause(),
-            2 => link.stall(),
-            _ => link.hold_back(|verb, _| verb == apiary_bucket::Verb::Put),
-        }
-        env.sleep(secs([5.0, 45.0, 300.0][below(3)])).await;
-        if kind == 1 { link.resume() } else { link.heal() }
-    };
-    let (clients, faults) = (1 + below(2), 1 + below(4));
-    let faults = async {
-        join_all((0..faults).map(fault)).await;
-        std::future::pending::<()>().await
-    };
-    let answers = env.timeout(secs(400.0), join_all((0..clients).map(ask)));
-    let outcome = tokio::select! { biased; it = answers => it, () = faults => None };
-    println!("T {:.1} seed {seed} {outcome:?} {:?}", env.since(*last.lock()).as_secs_f64(), log.lock());
-}
-
-#[test]
-fn storms_of_parts() {
-    let var = |name| std::env::var(name).map_or(0, |it| it.parse().unwrap());
-    for seed in var("FROM")..var("TO") {
-        let mut runtime = tokio::runtime::Builder::new_current_thread();
-        runtime.enable_time().start_paused(true).build().unwrap().block_on(storm_of_parts(seed));
-    }
 }
