@@ -79,6 +79,20 @@ It costs half as much card again, 1.9 GB a board, and as much more of the first 
 
 A light question with an id read its slot, `working` and its job. A query now takes the slot before it says `working`, so the second read is made only if the first finds something. The ten files of an id's states are otherwise as they were.
 
+## After the merge
+
+Two simulated tests failed once the pacer had changed. Both had passed by the luck of their seed.
+
+- **Tiles were fetched for holders that were only a little late.** The driver's word is over a second old when its round arrives. A fetcher now first reads the holder's own task, and stops if the holder has won it.
+  After a power cut, 10 tiles became none, on each of 12 seeds.
+- **Stalled cards took 60 to 71 s** on four seeds, since one site fetched 8 tiles and another 2. Each round shared out its fetches as if it were the first: counting the earlier ones gave 55 to 82 s on eight seeds.
+  And the first refusal was dealt at once, to holders that were about to refuse too, and then fetched at their own sites. Waiting for a second without a new refusal as well gave 48 to 54 s on 19 seeds of 20, and 61.8 on the other.
+  That costs a lone refusal a second. A wait of 1.5 s (50 to 59) and a different first site for each driver (49 to 62) were no better. Scans at once still do not know of each other's fetches.
+- **Poison killed four nodes** in a wide stage, an independent test found, if the first restarted with its disk: its new claim erased the job's. A node that is younger than the job now keeps that claim, as a death.
+- **A relay's substitute could be a stuck node,** whose own relay had just been replaced. Those now come last. In that test's 227 runs with stuck boards, 9 passed 60 s and now 4 do, and the longest went from 239 to 123 s. Before rounds it was 5 and 192 s.
+
+With rounds, the mock in `parts.rs` changed: while cards stall, every board reports the bytes that arrive at its node as progress, as the product does. Before, only stalled boards did.
+
 ## What stands between this and the limit
 
 - **The tail** from the 90% mark is about 3 s on even boards, where no race wins: the last tasks end before a round has reached their holders. A race takes 2.5 to 3 s from the driver's decision to its relay's start.

@@ -88,11 +88,15 @@ pub(super) struct Run {
 
 impl Run {
     /// Gives way if `claim` is refused.
-    pub(super) async fn attempt(self, claim: Change, inputs: Results, mut means: Means) {
+    pub(super) async fn attempt(self, mut claim: Change, inputs: Results, mut means: Means) {
         let mut cursor = self.view.cursor(self.task);
         if let Change::Claim { attempts_seen: 0, job_known_for, began_ms, .. } = claim {
             let heard_after = Duration::from_millis(began_ms).saturating_sub(job_known_for);
-            cursor.begin(self.node(), &claim, heard_after < NEW_FOR);
+            let age = Duration::from_millis(began_ms);
+            let has_restarted = self.worker.env().since(self.worker.started) < age;
+            if !(has_restarted && cursor.begin_after_restart(self.node(), &mut claim)) {
+                cursor.begin(self.node(), &claim, heard_after < NEW_FOR);
+            }
         }
         if self.stake.lease.is_lost() || self.claim(&mut cursor, claim).await.is_err() {
             return;

@@ -114,7 +114,7 @@ impl Work {
                 watches.push(Watch { relay, group, tally: None, told, looked: None });
             }
         }
-        let mut refused_since = None;
+        let (mut refusals, mut refused_between) = (0, None);
         env.sleep_until(ready + TIMINGS.least_age / 2).await;
         loop {
             let tick = env.now()
@@ -125,9 +125,12 @@ impl Work {
             let action = {
                 let parts = |task| (view.plan.parts(task), view.plan.cached_bytes(task));
                 let mut scene = self.scene((stage, width), &watches, ready, &parts);
-                if scene.tasks.iter().any(|it| it.standing == Standing::Refused) {
-                    scene.refused_since = Some(*refused_since.get_or_insert(env.now()));
+                let count = scene.owners(|it| it.standing == Standing::Refused).len();
+                if count > refusals {
+                    let first = refused_between.map_or(env.now(), |(first, _)| first);
+                    (refusals, refused_between) = (count, Some((first, env.now())));
                 }
+                scene.refused_between = refused_between;
                 let was_lost =
                     |it: &&Seen| matches!(it.standing, Standing::Ended { by: By::Another, .. });
                 outrun
@@ -243,7 +246,7 @@ impl Work {
             ready,
             awaited: watches.first().map(|it| it.relay.stage).filter(|&it| view.awaits_word_of(it)),
             is_followed: watches.first().is_some_and(|it| view.is_followed(it.relay.stage)),
-            refused_since: None,
+            refused_between: None,
             awake: (self.started + TIMINGS.least_age).max(self.all_awake()),
             is_crowded: self.worker.board.was_crowded(Duration::ZERO),
             round_trip: view.bucket.round_trip(),

@@ -33,16 +33,24 @@ impl<'a> Helpers<'a> {
             Standing::Ended { by, .. } => by == By::Another,
         });
         let relays = BTreeSet::from_iter(scene.relays.iter().map(|it| it.seen.node()));
+        // A node whose relay is still awaited, or has gone to another, may have stuck since its own task ended.
+        let mut doubted = BTreeSet::new();
+        for seen in scene.relays.iter().map(|it| &it.seen) {
+            let has_won = |node: &NodeId| seen.standing.has_ended() && *node == seen.node();
+            doubted.extend(seen.dealt_to().chain([seen.owner]).filter(|it| !has_won(it)));
+        }
         let mut fit = Vec::from_iter(scene.tasks.iter().filter(|it| !lagging.contains(&it.owner)));
         fit.sort_by_cached_key(|it| {
-            (relays.contains(&it.owner), !it.standing.has_ended(), endings([*it]))
+            let is_relay = (doubted.contains(&it.owner), relays.contains(&it.owner));
+            (is_relay, !it.standing.has_ended(), endings([*it]))
         });
         lagging.retain(|it| !refused.contains(it));
         if slow.is_empty() || lagging.len() * timings.worth_fetching_one_in < scene.tasks.len() {
             lagging.clear();
         }
         let fit = fit.into_iter().map(|it| (it.owner, it.site)).collect();
-        let (fetched_bytes, most_bytes_beside) = (BTreeMap::new(), timings.fetched_bytes_per_site);
+        let fetched_bytes = still_to_fetch(scene, &refused);
+        let most_bytes_beside = timings.fetched_bytes_per_site;
         Helpers { scene, fit, lagging, refused, fetched_bytes, most_bytes_beside }
     }
 
@@ -92,4 +100,28 @@ impl<'a> Helpers<'a> {
         self.fit[at..].rotate_left(1);
         Some(node)
     }
+}
+
+/// What earlier rounds have each site fetch for the `refused`. One that was asked for a part before it had refused
+/// fetches that itself.
+fn still_to_fetch(scene: &Scene, refused: &BTreeSet<NodeId>) -> BTreeMap<usize, u64> {
+    let mut fetched_bytes = BTreeMap::new();
+    if refused.is_empty() {
+        return fetched_bytes;
+    }
+    let sites = BTreeMap::from_iter(scene.tasks.iter().map(|it| (it.owner, it.site)));
+    for seen in scene.tasks.iter().filter(|it| !it.standing.has_ended()) {
+        let Some((_, deal)) = seen.deals.iter().rfind(|it| !it.1.holders.is_empty()) else {
+            continue;
+        };
+        let bytes = (scene.parts)(seen.task).1 / deal.holders.len() as u64;
+        let fetchers = (0..deal.holders.len()).filter_map(|number| {
+            deal.maker(number)
+                .filter(|it| deal.instead.contains_key(&number) || refused.contains(it))
+        });
+        for site in fetchers.filter_map(|it| sites.get(&it)) {
+            *fetched_bytes.entry(*site).or_default() += bytes;
+        }
+    }
+    fetched_bytes
 }

@@ -88,7 +88,7 @@ fn among(view: &View, stage: usize, range: Range<usize>) -> Laggards {
     let claimants: BTreeSet<_> = claimants.collect();
     let mut balances: BTreeMap<NodeId, (i64, Remedy)> = BTreeMap::new();
     for (owner, output, was_cold, state) in done {
-        let own_attempt = state.attempts.iter().find(|attempt| attempt.name() == owner);
+        let own_attempt = state.since_restart().iter().find(|attempt| attempt.name() == owner);
         let is_shared = view.plan.may_be_asked(owner.as_u64());
         let (lagged, remedy) = match own_attempt.map(|attempt| attempt.state) {
             Some(AttemptState::Running) if is_shared => (true, Remedy::Ease),

@@ -40,8 +40,11 @@ impl Timings {
         let since_round = scene.all().filter_map(Seen::last_dealt).max().map(|at| now - at);
         // Where many cards stall, the holders of a task's parts are about to say so too.
         let refused = scene.owners(|it| it.standing == Standing::Refused);
-        let since_refusal = scene.refused_since.filter(|_| refused.len() > 1).map(|at| now - at);
-        if [since_round, since_refusal].iter().flatten().any(|&it| it < self.between_rounds) {
+        let (quiet, longest) = self.wait_for_refusals;
+        let are_more_due = |(first, last)| now - last < quiet && now - first < longest;
+        if since_round.is_some_and(|it| it < self.between_rounds)
+            || scene.refused_between.is_some_and(are_more_due)
+        {
             return Action::Wait;
         }
 
@@ -207,7 +210,7 @@ mod tests {
             awake: ready,
             awaited: None,
             is_followed: false,
-            refused_since: None,
+            refused_between: None,
             is_crowded: false,
             round_trip: Duration::ZERO,
             parts: &parts,

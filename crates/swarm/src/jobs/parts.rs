@@ -193,13 +193,26 @@ impl<'a> PartMaker<'a> {
         }
     }
 
+    /// Whether the holder of `part` has finished its own task of `stage` since a round found it late.
+    async fn has_caught_up(&self, stage: usize, part: Part) -> bool {
+        let (job, holder) = (&self.view.job, part.node.map(NodeId::from_u64));
+        let Some(own) = job.tasks(stage).find(|&it| job.placement.owner(it) == holder) else {
+            return false;
+        };
+        self.view.look(own, Interest::Ending).await.is_ok_and(|it| it.winner() == holder)
+    }
+
     /// A fault is not reported, since the node that waits will run the part itself and meet it too, or not.
     async fn make(&self, deal: &Deal, part: Part) {
         let (task, is_urgent) = (deal.task, deal.beside.get(&part.number) == Some(&self.name));
         let (view, env) = (self.view, self.view.bucket.env());
         let key = view.job.key().part(view.job.nonce, task, part.number);
-        if is_urgent && view.bucket.has(&key).await == Ok(true) {
-            return;
+        if is_urgent {
+            let (is_made, has_caught_up) =
+                tokio::join!(biased; view.bucket.has(&key), self.has_caught_up(task.stage, part));
+            if is_made == Ok(true) || has_caught_up {
+                return;
+            }
         }
         let _turn = self.turns.acquire().await;
         let _reported = view.reports.take_part_in_hand();

@@ -92,8 +92,8 @@ pub(super) struct Scene<'a> {
     pub(super) awaited: Option<usize>,
     /// Whether those are likely to have work to do then, so that telling them early is worth a round.
     pub(super) is_followed: bool,
-    /// When the driver first heard that a task was refused.
-    pub(super) refused_since: Option<Moment>,
+    /// When the driver first and last heard that more tasks were refused.
+    pub(super) refused_between: Option<(Moment, Moment)>,
     /// In a crowd, tasks wait their turn at some nodes and not at others, and no holder has time to spare.
     pub(super) is_crowded: bool,
     pub(super) round_trip: Duration,

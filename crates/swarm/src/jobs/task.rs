@@ -202,6 +202,18 @@ impl State {
         self.attempts.iter().find(|attempt| attempt.state == AttemptState::Won).map(Attempt::name)
     }
 
+    /// The attempts, but for a first one whose node has restarted and begun again.
+    pub(super) fn since_restart(&self) -> &[Attempt] {
+        match &self.attempts[..] {
+            [dead, next, ..]
+                if dead.state == AttemptState::Expired && next.known_as == Some(dead.node) =>
+            {
+                &self.attempts[1..]
+            }
+            all => all,
+        }
+    }
+
     pub(super) fn first_claimed_after(&self) -> Option<Duration> {
         self.attempts.first().map(|_| Duration::from_millis(self.first_claimed_after_ms))
     }
@@ -370,6 +382,20 @@ impl Cursor {
             let claimed = State::default().after(node, claim).ok().filter(|_| is_on_record);
             self.state = claimed.unwrap_or_default();
         }
+    }
+
+    /// Likewise for a `node` that is younger than the job. If the job's claim was for an earlier id of its disk, this task
+    /// may be what killed that. So the attempt stays on record, and `claim` comes second. Says whether that is so.
+    pub(super) fn begin_after_restart(&mut self, node: NodeId, claim: &mut Change) -> bool {
+        if let Change::Claim { attempts_seen, name, .. } = claim
+            && (self.next, self.claimant) == (Slot::FIRST, Some(*name))
+            && *name != node
+            && let Ok(state) = self.state.after(*name, &Change::PresumeDead)
+        {
+            (*attempts_seen, self.state) = (state.attempts.len(), state);
+            return true;
+        }
+        false
     }
 
     /// Reads on to the head. An ending follows a claim, so unless the job has made that, it is most

@@ -12,6 +12,9 @@ pub(super) struct Timings {
     pub(super) least_age: Duration,
     /// Each round costs every node of the job two GETs.
     pub(super) between_rounds: Duration,
+    /// A part cannot be taken back from a stalled holder. So nothing is dealt until no task has been refused for the
+    /// first of these times, or the second has passed.
+    pub(super) wait_for_refusals: (Duration, Duration),
     /// How late word of a relay may be. After this many have taken a relay's place, it is left to its stand-bys.
     pub(super) relay_margin: Duration,
     pub(super) most_substitutes: usize,
@@ -51,6 +54,7 @@ pub(super) const TIMINGS: Timings = Timings {
     site_lags_by: 5,
     least_age: Duration::from_millis(1_500),
     between_rounds: Duration::from_secs(1),
+    wait_for_refusals: (Duration::from_secs(1), Duration::from_secs(4)),
     relay_margin: Duration::from_millis(800),
     most_substitutes: 2,
     fetched_bytes_per_site: 6 << 20,

@@ -5,7 +5,7 @@ use std::fmt::Display;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use apiary_bucket::{Bucket, Claim, Env, Task, Watched};
+use apiary_bucket::{Bucket, Claim, Env, Moment, Task, Watched};
 use async_trait::async_trait;
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -52,6 +52,7 @@ pub struct Counts {
 
 pub(super) struct Worker {
     pub(super) member: Member,
+    pub(super) started: Moment,
     /// Jobs poll a great deal, and give way to writes and heartbeats when the store is slow.
     bucket: Bucket,
     pub(super) board: Board,
@@ -88,6 +89,7 @@ impl Worker {
         runners: BTreeMap<Kind, Arc<dyn Runner>>,
     ) -> (Arc<Worker>, (Task<()>, DropGuard)) {
         let worker = Arc::new(Worker {
+            started: member.bucket().env().now(),
             board: Board::new(member.clone()),
             task_permits: TaskPermits::new(task_permits, member.bucket().clone()),
             worker_set: WorkerSet::new(member.bucket().clone()),

@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use apiary_bucket::Verb;
 use apiary_bucket::sim::Profile;
-use apiary_swarm::NodeState;
 use apiary_swarm::jobs::{AttemptState, Failure, Fault, JobState, TaskId, TaskStatus};
+use apiary_swarm::{Build, NodeState};
 
 use crate::swarm::{Sum, Swarm, Twist, secs};
 
@@ -76,6 +76,29 @@ async fn a_task_that_kills_its_nodes_kills_three() {
         swarm.env().sleep(secs(60.0)).await;
         let outcome = (swarm.alive().len(), swarm.open_jobs());
         assert_eq!(outcome, (NODES - 3, 0), "seed {seed}, {poison}");
+        assert_eq!(swarm.join(swarm.alive()[0], "q").await, Err(Failure::Lethal(3).into()));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn it_kills_no_more_if_they_restart_with_their_disks() {
+    for seed in 0..8 {
+        let profile = if seed % 2 == 0 { Profile::near() } else { Profile::rural() };
+        let swarm = Swarm::start(seed, profile, 0).await;
+        let boot = |disk| swarm.add_node_with(Build::default(), Some(disk));
+        let mut nodes = Vec::from_iter((0..NODES as u32).map(|disk| (boot(disk), disk)));
+        swarm.env().sleep(secs(60.0)).await;
+        let twist = if seed % 4 < 2 { Twist::KillNode } else { Twist::KillNodeAtOnce };
+        swarm.script(move |_, task| if task == LEAF { twist.clone() } else { Twist::None });
+        drop(swarm.submit(0, "q", wide(1.0)).await);
+        let mut deaths = 0;
+        for _ in 0..60 {
+            swarm.env().sleep(secs(1.0)).await;
+            for (node, disk) in nodes.iter_mut().filter(|it| !swarm.alive().contains(&it.0)) {
+                (*node, deaths) = (boot(*disk), deaths + 1);
+            }
+        }
+        assert_eq!((deaths, swarm.open_jobs()), (3, 0), "seed {seed}");
         assert_eq!(swarm.join(swarm.alive()[0], "q").await, Err(Failure::Lethal(3).into()));
     }
 }

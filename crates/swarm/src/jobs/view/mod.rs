@@ -337,9 +337,9 @@ impl Known {
                 };
                 return Standing::Ended { at, took_ms: output.took_ms, by };
             }
-            let first =
-                state.attempts.first().filter(|it| Some(it.name()) == job.placement.owner(task));
-            match (first.map(|it| it.state), state.attempts.len()) {
+            let attempts = state.since_restart();
+            let first = attempts.first().filter(|it| Some(it.name()) == job.placement.owner(task));
+            match (first.map(|it| it.state), attempts.len()) {
                 (_, 0) | (Some(AttemptState::Running), 1) => Standing::WithOwner,
                 (Some(AttemptState::HandedBack), _) => Standing::Refused,
                 _ => Standing::Taken,
