@@ -117,6 +117,7 @@ impl Compactor {
         let plan = move || {
             let due = policy::plan(&table, sizes, now_ms, &left_out);
             let is_tidy = due.is_empty()
+                && left_out.merging.is_empty()
                 && left_out.young.is_empty()
                 && left_out.reserved.is_empty()
                 && policy::plan(&table, sizes, i64::MAX, &left_out).is_empty();
