@@ -21,8 +21,7 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 
 pub(crate) use self::cells::Cells;
-pub(crate) use self::size::bytes_to_write;
-use self::size::text_bytes;
+pub(crate) use self::size::{bytes_to_write, text_bytes};
 use crate::media;
 
 const PIECE_BYTES: usize = 2 << 20;

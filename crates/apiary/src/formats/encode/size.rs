@@ -16,7 +16,7 @@ pub(crate) fn bytes_to_write(batch: &RecordBatch) -> usize {
 }
 
 /// With the name of each column in each row, as in JSON.
-pub(super) fn text_bytes(batch: &RecordBatch) -> usize {
+pub(crate) fn text_bytes(batch: &RecordBatch) -> usize {
     let columns = batch.columns().iter().zip(batch.schema_ref().fields());
     columns.map(|(column, field)| of_array(column) + column.len() * field.name().len()).sum()
 }

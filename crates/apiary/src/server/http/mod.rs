@@ -9,6 +9,7 @@ mod queries;
 mod rows;
 mod running;
 mod sql;
+mod unsent;
 mod unsettled;
 mod upload;
 
@@ -43,6 +44,7 @@ struct Front {
     exposure: Exposure,
     metrics: Metrics,
     running: running::Running,
+    unsent: unsent::Unsent,
     env: Env,
 }
 
@@ -52,6 +54,7 @@ pub(super) fn router(readiness: Arc<Readiness>, exposure: Exposure, env: Env) ->
         exposure,
         metrics: Metrics::new(),
         running: Default::default(),
+        unsent: Default::default(),
         env,
     });
     Router::new()

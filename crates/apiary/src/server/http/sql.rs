@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use apiary_bucket::Task;
-use apiary_query::{Account, Answer, Compute, Engine, Request, Scope, User};
+use apiary_query::{Account, Answer, Compute, Engine, Error, ErrorKind, Request, Scope, User};
 use arrow::error::ArrowError;
 use async_stream::{stream, try_stream};
 use axum::Extension;
@@ -23,11 +23,14 @@ use serde::Deserialize;
 
 use super::error::{ApiError, Code};
 use super::rows::key;
+use super::unsent::{Outbox, Room};
 use super::upload::receive;
 use super::{Front, Serving};
 use crate::formats::decode::Encoding;
 use crate::formats::encode::compress::{self, Compressed, Joiner};
-use crate::formats::encode::{Encoder, Format, Part, bytes_to_write, in_pieces, is_one_long_row};
+use crate::formats::encode::{
+    Encoder, Format, Part, bytes_to_write, in_pieces, is_one_long_row, text_bytes,
+};
 use crate::media;
 
 /// CSV has no end marker, and a proxy may hide a reset. So an answer that fails ends within a quote.
@@ -95,8 +98,9 @@ pub(super) async fn run(
     let timing = account.profile().to_string();
     let versions = versions_header(&answer.versions);
     let notice = answer.notice().map(|it| [("apiary-notice", it.to_owned())]);
-    let mut parts =
-        Box::pin(encode(answer, format, encoding, node.compute.clone(), node.engine.clone()));
+    let outbox = front.unsent.outbox(node.tables.memory().limit_bytes(), front.env.clone());
+    let (compute, engine) = (node.compute.clone(), node.engine.clone());
+    let mut parts = Box::pin(encode(answer, format, encoding, compute, engine, outbox));
     // Up to here a failure can still have a status. Later, it breaks the connection.
     let first = parts.try_next().await?;
     let rest = parts.inspect_err(move |error| {
@@ -142,7 +146,7 @@ fn versions_header(versions: &BTreeMap<String, u64>) -> String {
     pairs.join(",")
 }
 
-/// The parts of the body. Each thread makes one, and no more are made until those have been sent,
+/// The parts of the body. Each thread makes one if the `outbox` allows it, and no more are made until those have been sent,
 /// so a slow client slows its query instead of filling the node.
 fn encode(
     answer: Answer,
@@ -150,15 +154,17 @@ fn encode(
     encoding: Option<Encoding>,
     compute: Compute,
     engine: Engine,
+    mut outbox: Outbox,
 ) -> impl Stream<Item = Result<Bytes, ApiError>> {
     try_stream! {
         let mut encoder = Encoder::new(format, &answer.schema).map_err(unwritable)?;
         let mut joiner = Joiner::new(encoding);
         let mut batches = in_pieces(answer.stream).fuse();
-        let mut parts = FuturesOrdered::<Task<Result<Compressed, ApiError>>>::new();
+        let mut parts = FuturesOrdered::<Task<(Result<Compressed, ApiError>, Room)>>::new();
         let mut most_parts = compute.threads();
         loop {
-            let has_room = parts.len() < most_parts && !batches.is_done();
+            let may_write = parts.is_empty() || parts.len() < most_parts && outbox.may_write_ahead();
+            let has_room = may_write && !batches.is_done();
             let next = tokio::select! {
                 biased;
                 Some(part) = parts.next() => Either::Left(part),
@@ -166,13 +172,17 @@ fn encode(
                 else => break,
             };
             match next {
-                Either::Left(part) => yield joiner.next(part?),
+                Either::Left((part, room)) => {
+                    let text = joiner.next(part?);
+                    yield room.fill(text);
+                }
                 Either::Right(batch) => {
                     let batch = batch?;
                     most_parts = if is_one_long_row(&batch) { 1 } else { compute.threads() };
+                    let room = outbox.room_for(text_bytes(&batch)).await.ok_or_else(crowded)?;
                     let buffer = engine.buffer(bytes_to_write(&batch)).await?;
                     let part = encoder.defer(batch).map_err(unwritable)?;
-                    let work = async move { (finish(part, encoding), drop(buffer)).0 };
+                    let work = async move { ((finish(part, encoding), drop(buffer)).0, room) };
                     parts.push_back(Task::from(compute.handle().spawn(work)));
                 }
             }
@@ -184,6 +194,13 @@ fn encode(
 
 fn finish(part: Part, encoding: Option<Encoding>) -> Result<Compressed, ApiError> {
     part().and_then(|text| Ok(Compressed::new(text.into(), encoding)?)).map_err(unwritable)
+}
+
+fn crowded() -> Error {
+    Error::new(
+        ErrorKind::Overloaded,
+        "the node is full of answers that their clients have yet to read",
+    )
 }
 
 fn unwritable(error: ArrowError) -> ApiError {
