@@ -403,3 +403,4 @@ Whatever is not wholly fixed is in the [known issues](../../docs/known-issues.md
 | [A note with commas hides a file's semicolons](new-a-note-with-commas-hides-the-semicolons.md) | fixed |
 | [A `DELETE` says nothing of the figures that it cannot reach](new-a-delete-is-silent-about-figures.md) | **partly fixed** |
 | [A resent transaction did not count its own row](new-a-resend-does-not-count-its-own-row.md) | no fault |
+| [Unread answers leave no room for a worker](new-unread-answers-leave-no-room-for-a-worker.md) | fixed |
