@@ -1,7 +1,7 @@
 # Journal
 
 One entry for each key decision: the problem, the options with their numbers, what was chosen, and what we got wrong.
-Many figures were taken on a busy machine, and say so. See [where the time goes on 49dae4aa](where-the-time-goes-on-49dae4aa.md), [where the main job stood before](where-the-main-job-stands.md), [the final timings](the-final-timings.md) and [the baseline](baseline.md).
+Many figures were taken on a busy machine, and say so. See [where the time goes now](the-farm-after-races-and-halos.md) and [on 49dae4aa](where-the-time-goes-on-49dae4aa.md), [where the main job stood before](where-the-main-job-stands.md), [the final timings](the-final-timings.md) and [the baseline](baseline.md).
 
 **Bugs**
 - [Every known bug, fixed or not](bugs/README.md), and [what the fixes cost](what-the-fixes-cost.md)
@@ -34,6 +34,7 @@ Many figures were taken on a busy machine, and say so. See [where the time goes 
 - [Bursts: keeping each prefix under S3's limit](bursts.md)
 - [Relieving a slow store, and getting over the loss of half](a-slow-store.md)
 - [Bulk transfers give way](bulk-transfers-give-way.md), [also to writes](writes-beside-scans.md), and [what makes progress is not started again](progress-is-not-raced.md)
+- [Writes at a hundred times the rate](writes-at-a-hundred-times-the-rate.md), and [new tags that rewrite nothing](new-tags.md)
 - [What connections cost](what-connections-cost.md)
 - [A few megabytes on an idle link](a-few-megabytes-on-an-idle-link.md), and [a store that says "slow down"](a-store-that-says-slow-down.md)
 - [Delays that are not a queue, and tiles that were fetched three times](delays-that-are-not-a-queue.md)
@@ -44,6 +45,8 @@ Many figures were taken on a busy machine, and say so. See [where the time goes 
 **Questions**
 - [Exact summaries](summaries.md), and [packs of them](packs.md)
 - [Slices of a minute, and packs of every grain](finishing-the-pyramid.md)
+- [Open packs](open-packs.md), [one field in slices of a minute](one-field-in-slices-of-a-minute.md), and [fetching only the new files that are wanted](only-the-new-files-that-are-wanted.md)
+- [Searches in four rounds](searches-in-four-rounds.md), and [quantiles in one pass](quantiles-in-one-pass.md)
 - [Summaries that know values](histograms.md)
 - [How many questions need no raw scan](fewer-raw-scans.md)
 - [One sensor's six months, over a thin link](one-sensor.md)
@@ -74,6 +77,7 @@ Many figures were taken on a busy machine, and say so. See [where the time goes 
 - [Scheduling without a scheduler](scheduling-without-a-scheduler.md)
 - [Stragglers, zombies and poison](stragglers-zombies-and-poison.md)
 - [Racing late tasks, easing slow boards, and addressing work to disks](racing-late-tasks.md)
+- [Taking scans off their cliffs](scans-off-their-cliffs.md)
 - [Any number of deaths](any-number-of-deaths.md)
 - [Rolling upgrades: a job belongs to one build](rolling-upgrades.md)
 - [Keeping tasks with their data, and resting slow nodes](keeping-tasks-at-home.md)
@@ -120,6 +124,8 @@ Many figures were taken on a busy machine, and say so. See [where the time goes 
 - [A benchmark that we did not write for ourselves](the-mixed-run.md), with the latest figures
 - [A slice of the farm on one machine](the-farm-run.md), [the whole farm on separate machines](the-whole-farm.md), and [a smaller one](a-smaller-farm-on-separate-machines.md)
 - [The main job at full size on 49dae4aa](the-farm-on-49dae4aa.md), and [uneven boards on one machine](uneven-boards-on-one-machine.md)
+- Independent tests of [new tags, open packs and searches](testing-new-tags-open-packs-and-searches.md), [rounds and connections](testing-rounds-and-connections.md), and [parcels](testing-parcels-and-the-changed-tests.md)
+- [What failed when seven changes met](when-seven-changes-met.md)
 - [Deterministic simulation](simulation.md)
 - [Aggregates that never subtract and never wrap](aggregates-that-never-subtract.md)
 - [Every clause is used or refused](clauses-used-or-refused.md)

@@ -5,7 +5,7 @@
 Do 700 boards, with processors of their own and 40 real queues, meet the targets on 39 billion distinct rows? [The slice](the-farm-run.md) cannot say:
 its boards share one machine's processors, and each has an eighth of its share of the rows.
 
-**They do not.** Every class misses its target, two faults took queries past the 60 s, and the bill is missed. [benchmarks.md](../docs/benchmarks.md#the-whole-farm-on-separate-machines) has the waits class by class,
+**They do not.** Every class misses its target, two faults took queries past the 60 s, and the bill is missed. [The main run](#the-main-run) has the waits class by class,
 [sizing.md](../docs/sizing.md) the storage and the bill, and [the manual](../docs/internals/whole-farm.md) the steps. [A rehearsal on four sheds](#the-rehearsal) came first. Every figure is from one run.
 
 ## The rig
@@ -72,6 +72,53 @@ Another 41% was packs, as workers that had been restarted read that index again.
 
 Other changes came in between, and the questions differ, so this does not say what either commit gains by itself.
 In that try the medians and longest waits were 0.97 and 7.7 s for 74 look-ups, 1.1 and 5.1 for 59 routine questions, 1.6 and 39 for 48 value questions, and 4.1 and 23 for 37 dashboards. Writes had a p99 of 2.6.
+
+## The main run
+
+This is one run of `dc93bde` on [40 sheds](../docs/internals/whole-farm.md): 700 boards of 640 MiB, 39.6 billion readings and 9.5 billion metrics. Meanwhile 300 writers flushed, 27 people asked and three more ran scans back to back.
+Each shed was a virtual machine with eight cores of an AMD EPYC, and their speeds vary up to twofold. A board had one core at most, and 0.46 when all were busy.
+The store was 96 shards of versitygw. In one sample the two busiest were 92% and 84% busy, so it may have added to the tails.
+A third of the questions came from the corpus's two held-out files, each of which had been asked in an earlier run.
+
+**Every class misses its target.** Of 3,238 answers, 1,874 were checked in full and 307 in part, and none differed. The other 1,057 needed the oracle's totals or too many rows.
+Only writes have enough samples for a p99. Waits are in seconds, and rounds and bytes are medians, which include whatever else the board did meanwhile.
+
+| class | target for p99 | n | over the target | median | p95 | longest | rounds | MB down | MB up |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| look-up | 1 | 286 | 119 | 0.92 | 2.0 | **4.5** | 5 | 2.8 | under 0.01 |
+| routine | 2 | 291 | 27 | 1.1 | 2.4 | **13** | 6 | 4.6 | under 0.01 |
+| value | 3 | 253 | 43 | 1.5 | 6.2 | **2 over 60** | 7 | 8.4 | under 0.01 |
+| dashboard | 3 | 158 | 39 | 2.3 | 4.6 | **9.5** | 11 | 14 | under 0.01 |
+| scan | 30 | 43 | 10 | 10 | over 60 | **8 over 60** | 54 | 102 | 9.2 |
+| write | 2 | 18,041 | | 1.2 | 2.0 | 3.2, and **p99 2.4** | | | |
+
+Another 80 were exact repeats, and took 0.99 at the median and 7.9 at most. The downlinks were 18% full and the sheds' cores 20% busy. No live board was declared dead.
+
+### With nobody scanning
+
+This is `--acts users --duration 60s`, once, on the earlier `f299f0c` and with no held-out questions.
+
+| class | n | median | longest | rounds | MB down |
+| --- | --- | --- | --- | --- | --- |
+| look-up | 72 | 0.79 | **2.4** | 5 | 1.0 |
+| routine | 80 | 1.0 | **2.8** | 6 | 3.9 |
+| value | 56 | 1.4 | **4.9** | 6 | 6.9 |
+| dashboard | 38 | 1.5 | **4.4** | 9 | 7.9 |
+| write | 3,819 | 1.1 | 2.7, and p99 1.998 | | |
+
+### Faults at the peak
+
+This is `--acts lost-shed,stalled-cards,outage --duration 30s --limit 100s`, once, on `dc93bde`. **Queries took longer than the promised 60 s in both acts that ended.**
+No write failed in them, and no live board was declared dead.
+
+| longest wait, s (and n) | look-up | routine | value | dashboard | scan | write |
+| --- | --- | --- | --- | --- | --- | --- |
+| one shed is killed | 4.2 (36) | 12 (36) | 32 (30) | 4.3 (18) | **95** (11) | 2.8 (5,929) |
+| a quarter of the cards stall for 45 s | 19 (72) | 8.7 (60) | **80** (62) | 12 (41) | **2 over 100** (5) | 4.3 (7,334) |
+
+- The scan of 95 s also takes over 60 without a fault. What the lost shed added cannot be told, so that target of 20 s is not shown to be met.
+- The outage has no figures, since the run was cut off 24 s after the store came back. Single queries from 1 s after its return took 0.7 to 1.2 s, and 700 boards were listed as alive.
+- The final count of all rows was not made, so the run does not show that none was lost.
 
 ## Where the time goes
 

@@ -20,7 +20,7 @@ The next bottlenecks, worst first:
 ## At `dc93bde`, on the whole farm
 
 **The true size has been run once, and every class misses its target at the peak.** The medians are within the targets, and the tails are not.
-[benchmarks.md](../docs/benchmarks.md#the-whole-farm-on-separate-machines) has the figures, and [the run's entry](the-whole-farm.md) what was traced and what was left undone.
+[The main run](the-whole-farm.md#the-main-run) has the figures, and [the run's entry](the-whole-farm.md) what was traced and what was left undone.
 
 The bottlenecks then, worst first:
 
