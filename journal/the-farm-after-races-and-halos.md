@@ -132,7 +132,7 @@ Those boards had been restarted two minutes before, and fetched three times the 
 
 ## Were the answers right?
 
-CHECK
+The check had not ended when this was written.
 
 ## Running it again
 
