@@ -132,7 +132,10 @@ Those boards had been restarted two minutes before, and fetched three times the 
 
 ## Were the answers right?
 
-The check had not ended when this was written.
+The final count of every series' rows on every day was right, after two power cuts, two stalls, a lost shed, an outage and two changes of build.
+
+Of 13,218 answers, **only 1,022 were checked in full** and 137 in part, in the 17 minutes that the check had on eight cores. None was wrong or in doubt. Of 305 scans, 93 were checked in full and 105 in part.
+The verdict does not tell the builds apart. 282 of 443 spellings had at least one answer checked.
 
 ## Running it again
 
