@@ -49,6 +49,11 @@ The changes were not timed apart. The program maps 191 MiB, against 184, with th
 - **Eight people on one machine.** A first `fast` build of our crates takes about an hour of processor time and 5 GB, and rustc keeps two generations of each cache. With eight at once, builds took up to 25 minutes
   and the disk nearly filled. Most figures of that day are single runs at a load near 100 for this reason. Four at once would have measured more.
 
+## A whole run
+
+`cargo xtask test` on a clean clone of 4bb61c55 took 23.5 minutes on 32 cores, where 49dae4aa took 28. The aim is 20. Everything was built after 9.2 minutes, with the lints and the simulated suites beside it, and the aim for that is 11.
+This is one run, and another build shared the cores for its first two minutes. The suites on real processes take 11.5 minutes, and the history 2.3.
+
 ## What is left
 
 - 250 s of DataFusion's front ends have the same fault. Version 56 mends it, and waits for `datafusion-pg-catalog` and `arrow-pg`.
