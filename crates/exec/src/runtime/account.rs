@@ -36,6 +36,8 @@ struct Entries {
     opened: OnceLock<Instant>,
     /// For how long it has had threads, added up.
     thread_nanos: AtomicU64,
+    /// The part of that in which they had a core.
+    cpu_nanos: AtomicU64,
     /// The parts of its [`Fitting`], which the allocator reads without a lock. No rows means no limit.
     fitting_rows: AtomicUsize,
     needs_one_thread: AtomicBool,
@@ -154,6 +156,12 @@ impl Account {
         Duration::from_nanos(self.0.thread_nanos.load(Relaxed))
     }
 
+    /// How much it has computed in this process. Unlike its [thread time](Account::thread_time), that is the same on
+    /// a board that is throttled, or whose core is shared.
+    pub(super) fn cpu(&self) -> Duration {
+        Duration::from_nanos(self.0.cpu_nanos.load(Relaxed))
+    }
+
     pub fn fitting(&self) -> Fitting {
         let rows = Some(self.0.fitting_rows.load(Relaxed)).filter(|&rows| rows > 0);
         Fitting { rows, needs_one_thread: self.0.needs_one_thread.load(Relaxed) }
@@ -218,6 +226,7 @@ impl Account {
     /// It had its thread for the time that it `took`, and a core for `cpu` of that.
     pub(super) fn task_stops(&self, took: Duration, cpu: Duration) {
         self.0.thread_nanos.fetch_add(took.as_nanos() as u64, Relaxed);
+        self.0.cpu_nanos.fetch_add(cpu.as_nanos() as u64, Relaxed);
         let mut state = self.0.state.lock();
         *state.count(Activity::Running) -= 1;
         state.profile.cpu += cpu;

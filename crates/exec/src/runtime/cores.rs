@@ -52,7 +52,7 @@ impl Cores {
         let is_awaited = |it: &&Step| {
             it.is_background == is_background
                 && now.duration_since(it.started) < patience
-                && (is_background || it.query.account.thread_time() > LIGHT)
+                && (is_background || it.query.account.cpu() > LIGHT)
         };
         let free = self.count.saturating_sub(self.steps.iter().filter(is_awaited).count());
         if !is_background || free == 0 {

@@ -339,8 +339,7 @@ impl Memory {
         }
         let may_be_the_cause = |share: &&Arc<Share>| {
             let has_grown = percent >= share.first_percent + SUSPECT_GROWTH_PERCENT;
-            share.reserved() >= self.bytes(1)
-                || has_grown && share.account.thread_time() >= SUSPECT_CPU
+            share.reserved() >= self.bytes(1) || has_grown && share.account.cpu() >= SUSPECT_CPU
         };
         let suspects = running.iter().filter(may_be_the_cause);
         let suspects = suspects.filter(|share| !share.unwanted.is_cancelled());
@@ -613,7 +612,7 @@ impl Share {
         let memory = &self.memory;
         let in_grants = memory.reserved_bytes().saturating_sub(memory.borrowed.load(Relaxed));
         let idle = memory.bytes(GRANTS_PERCENT).saturating_sub(in_grants);
-        let may_use_idle = self.account.thread_time() < YOUNG && !memory.near_limit.load(Relaxed);
+        let may_use_idle = self.account.cpu() < YOUNG && !memory.near_limit.load(Relaxed);
         memory.bytes(RESERVE_PERCENT) + if may_use_idle { idle / 2 } else { 0 }
     }
 

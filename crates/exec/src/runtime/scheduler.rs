@@ -2,7 +2,8 @@
 //!
 //! Nobody knows how long a query will take, but most are short, and one that has run for long will
 //! most likely run for long yet. So least attained service comes close to shortest first, without any
-//! estimate: a look-up goes before a question that has had 50 ms, and that before a scan.
+//! estimate: a look-up goes before a question that has had 50 ms, and that before a scan. Only time on a core counts.
+//! Four threads on a quarter of a core are held for sixteen times that, and a light question would seem long.
 //!
 //! Tokio would serve tasks in turn, so DataFusion's tasks are [taken from it](Adopt) as they are spawned,
 //! and run here for a [`SLICE`] at a time. Some operators cannot stop within a slice, such as a sort.
@@ -91,8 +92,8 @@ pub(super) struct Scheduler {
     threads: u32,
     runtime: Handle,
     on_idle: fn(),
-    /// What all tasks have had.
-    cpu_nanos: AtomicU64,
+    /// For how long all tasks have had threads.
+    thread_nanos: AtomicU64,
     /// One for each [`Set`].
     pools: [Pool; 3],
     /// Locked after a pool, if both are.
@@ -147,7 +148,7 @@ impl Ready {
     fn take_of_new_statement(&mut self) -> Option<Runnable> {
         self.turn = (self.turn + 1) % AGEING;
         (self.turn > 0).then_some(())?;
-        let is_new = |task: &Runnable| task.metadata().query.account.thread_time() < NEW;
+        let is_new = |task: &Runnable| task.metadata().query.account.cpu() < NEW;
         if let Some(first) = self.brief.iter().position(is_new) {
             return self.brief.remove(first);
         }
@@ -167,8 +168,8 @@ type Runnable = async_task::Runnable<Owner>;
 #[derive(Debug)]
 struct Owner {
     query: Arc<Share>,
-    /// What this task alone has had.
-    cpu_nanos: Arc<AtomicU64>,
+    /// For how long this task alone has had a thread.
+    thread_nanos: Arc<AtomicU64>,
 }
 
 /// What a thread is doing.
@@ -230,13 +231,13 @@ impl Scheduler {
     ) -> io::Result<Arc<Scheduler>> {
         // It fails only because it has been done before.
         set_join_set_tracer(&Adopt).ok();
-        let (cpu_nanos, pools, all) = Default::default();
+        let (thread_nanos, pools, all) = Default::default();
         let (threads, runtime, fast_path_started) = (threads as u32, runtime.clone(), Once::new());
         let scheduler = Arc::new(Scheduler {
             threads,
             runtime,
             on_idle,
-            cpu_nanos,
+            thread_nanos,
             pools,
             cores: Mutex::new(Cores::new(cores::available())),
             fast_path_started,
@@ -277,7 +278,7 @@ impl Scheduler {
             if is_hogged && ready.threads < self.threads + MOST_STAND_INS {
                 ready.last_taken = Some(now());
                 // Any statement that has yet to begin may hold a thread too, so none waits for the others.
-                let is_new = |task: &&Runnable| task.metadata().query.account.thread_time() < NEW;
+                let is_new = |task: &&Runnable| task.metadata().query.account.cpu() < NEW;
                 let new = ready.brief.iter().filter(is_new).count() as u32;
                 let room = self.threads + MOST_STAND_INS - ready.threads - 1;
                 drop(ready);
@@ -344,7 +345,7 @@ impl Scheduler {
         query: Arc<Share>,
         work: BoxFuture<'static, T>,
     ) -> impl Future<Output = Option<T>> + Send + use<T> {
-        let (this, owner) = (Arc::clone(self), Owner { query, cpu_nanos: Arc::default() });
+        let (this, owner) = (Arc::clone(self), Owner { query, thread_nanos: Arc::default() });
         let builder = async_task::Builder::new().propagate_panic(true).metadata(owner);
         let (runnable, task) =
             builder.spawn(|_| DroppedSafely(Some(work)), move |task| this.enqueue(task));
@@ -355,19 +356,19 @@ impl Scheduler {
     /// For how long queries other than that of `account` have had all the threads.
     pub(super) fn time_for_others(&self, account: &Account) -> Duration {
         let at_once = self.cores.lock().count.min(self.threads as usize);
-        Duration::from_nanos(self.cpu_nanos.load(Relaxed)).saturating_sub(account.thread_time())
+        Duration::from_nanos(self.thread_nanos.load(Relaxed)).saturating_sub(account.thread_time())
             / at_once as u32
     }
 
     fn is_long(&self, account: &Account) -> bool {
-        account.thread_time() > FOREGROUND_TIME * self.threads
+        account.cpu() > FOREGROUND_TIME * self.threads
     }
 
     fn enqueue(&self, task: Runnable) {
-        let Owner { query, cpu_nanos } = task.metadata();
+        let Owner { query, thread_nanos } = task.metadata();
         let account = &query.account;
         let is_long = self.is_long(account)
-            || account.traffic().is_of_a_scan() && account.thread_time() > FOREGROUND_TIME_OF_SCANS;
+            || account.traffic().is_of_a_scan() && account.cpu() > FOREGROUND_TIME_OF_SCANS;
         let pool = self.pool(match query.fast_path {
             Some(_) => Set::FastPath,
             None if is_long => Set::Background,
@@ -382,7 +383,7 @@ impl Scheduler {
             return;
         }
         let is_its = |queue: &&mut VecDeque<Runnable>| Arc::ptr_eq(query_of(queue), query);
-        if Duration::from_nanos(cpu_nanos.load(Relaxed)) < BRIEF {
+        if Duration::from_nanos(thread_nanos.load(Relaxed)) < BRIEF {
             ready.brief.push_back(task);
         } else if let Some(queue) = ready.by_query.iter_mut().find(is_its) {
             queue.push_back(task);
@@ -394,9 +395,14 @@ impl Scheduler {
     }
 
     /// The least goes first. That is a query that has been cancelled, since it frees its memory by running.
-    fn rank(&self, query: &Share) -> Option<Instant> {
+    ///
+    /// A scan comes to the background early. It counts as having had all of its time in the foreground, or each new
+    /// job would go before the statements that really have.
+    fn rank(&self, set: Set, query: &Share) -> Option<Instant> {
         let account = &query.account;
-        let rank = || account.opened() + account.thread_time() * AGEING / self.threads;
+        let came_early = set == Set::Background && account.traffic().is_of_a_scan();
+        let had = account.cpu() / self.threads + FOREGROUND_TIME * u32::from(came_early);
+        let rank = || account.opened() + had * AGEING;
         (!query.unwanted.is_cancelled()).then(rank)
     }
 
@@ -406,7 +412,7 @@ impl Scheduler {
     /// Each in turn would pass another client's. So in the background they have only every other turn beside that.
     fn whose_turn(&self, set: Set, ready: &mut Ready) -> Option<usize> {
         let query = |n: &usize| &**query_of(&ready.by_query[*n]);
-        let (all, rank) = (0..ready.by_query.len(), |n: &usize| self.rank(query(n)));
+        let (all, rank) = (0..ready.by_query.len(), |n: &usize| self.rank(set, query(n)));
         let mut next = all.clone().min_by_key(rank)?;
         let first = &query(&next).account;
         if set == Set::Background && first.user().is_client() && rank(&next).is_some() {
@@ -480,7 +486,7 @@ impl Scheduler {
         self.pool(set).ready.lock().threads += 1;
         while let Some((task, started)) = self.next(set, until) {
             let query = Arc::clone(&task.metadata().query);
-            let cpu_nanos = Arc::clone(&task.metadata().cpu_nanos);
+            let thread_nanos = Arc::clone(&task.metadata().thread_nanos);
             let (account, scheduler) = (query.account.clone(), Arc::clone(&self));
             let cpu_before = thread_cpu();
             account.task_starts();
@@ -496,8 +502,8 @@ impl Scheduler {
             let is_written_off = thread.end_step();
             let (took, cpu) = (now() - started, thread_cpu().saturating_sub(cpu_before));
             self.cores.lock().end(&query, started, cpu);
-            cpu_nanos.fetch_add(took.as_nanos() as u64, Relaxed);
-            self.cpu_nanos.fetch_add(took.as_nanos() as u64, Relaxed);
+            thread_nanos.fetch_add(took.as_nanos() as u64, Relaxed);
+            self.thread_nanos.fetch_add(took.as_nanos() as u64, Relaxed);
             account.task_stops(took, cpu);
             if is_written_off {
                 break;

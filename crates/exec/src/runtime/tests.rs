@@ -133,7 +133,7 @@ async fn steps_beside_a_smaller_query(is_older: bool) -> usize {
         account.opened();
         account.task_is_ready();
         account.task_starts();
-        account.task_stops(Duration::from_secs(seconds), Duration::ZERO);
+        account.task_stops(Duration::from_secs(seconds), Duration::from_secs(seconds));
         permits.push(runner.admit(Class::Light, &account).await.unwrap());
         step().await;
     }
@@ -167,6 +167,49 @@ async fn a_long_query_takes_turns_with_those_that_another_client_had_sent_before
 #[tokio::test]
 async fn a_long_query_stands_still_for_a_smaller_one_that_another_client_sends_after_it() {
     assert_eq!(steps_beside_a_smaller_query(true).await, 0);
+}
+
+/// How many steps a task of a job makes, which has had `cpu`, while `question` makes 20.
+async fn steps_of_a_job_beside(runner: &Runner, question: &Permit, cpu: Duration) -> usize {
+    let (task, steps) = (having_had(runner, cpu).await, Arc::new(AtomicUsize::new(0)));
+    task.account().traffic().forgo_allowance();
+    let (counted, seen) = (Arc::clone(&steps), Arc::clone(&steps));
+    let _endless = task.run::<(), _>(async move {
+        loop {
+            step().await;
+            counted.fetch_add(1, SeqCst);
+        }
+    });
+    while steps.load(SeqCst) < 100 {
+        runner.env.sleep(Duration::from_millis(1)).await;
+    }
+    let watch = question.run(async move {
+        let before = seen.load(SeqCst);
+        for _ in 0..20 {
+            step().await;
+        }
+        Ok(seen.load(SeqCst) - before)
+    });
+    watch.await.unwrap()
+}
+
+#[tokio::test]
+async fn a_question_that_has_only_waited_for_a_core_stays_in_the_foreground() {
+    let runner = runner();
+    let question = light(&runner).await;
+    question.account().task_is_ready();
+    question.account().task_starts();
+    question.account().task_stops(Duration::from_secs(8), Duration::from_millis(100));
+    let thread = question.run(async { Ok(std::thread::current().name().map(str::to_owned)) });
+    assert_eq!(thread.await.unwrap().as_deref(), Some("query"));
+}
+
+#[tokio::test]
+async fn a_new_job_does_not_pass_a_question_that_has_just_come_to_the_background() {
+    let runner = runner();
+    let question = having_had(&runner, Duration::from_millis(501)).await;
+    question.account().opened();
+    assert_eq!(steps_of_a_job_beside(&runner, &question, Duration::from_millis(400)).await, 0);
 }
 
 #[tokio::test]
