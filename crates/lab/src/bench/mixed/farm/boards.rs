@@ -82,6 +82,8 @@ pub(super) enum Order {
     CountsByKind,
     /// Is answered with the cost of each.
     OwnCosts(Vec<Waiting>),
+    /// Is answered, for each, with a line for each request of its board.
+    Trace(Vec<Waiting>),
     /// Is answered with this machine's help to each of the `jobs` among the `waits`.
     HelpersCosts {
         waits: Vec<Waiting>,
@@ -214,6 +216,11 @@ impl Boards {
                 let counts = Counts::from_iter(self.record.lock().trips.iter().map(count_by_kind));
                 return Ok(json!(listed(&counts)));
             }
+            Order::Trace(waits) => {
+                let record = self.record.lock();
+                let trips = Trips::of(&record.trips);
+                return Ok(waits.iter().map(|wait| json!(trips.trace(wait))).collect());
+            }
             Order::OwnCosts(waits) => {
                 let record = self.record.lock();
                 let trips = Trips::of(&record.trips);
@@ -299,13 +306,6 @@ impl Boards {
             },
             counts: listed(&self.rig.proxy().counts()),
         })
-    }
-
-    /// For each of `waits`, a line for each request of its board, among the trips that were last taken.
-    pub(super) fn trace(&self, waits: &[Waiting]) -> Vec<String> {
-        let record = self.record.lock();
-        let trips = Trips::of(&record.trips);
-        waits.iter().map(|wait| trips.trace(wait)).collect()
     }
 }
 

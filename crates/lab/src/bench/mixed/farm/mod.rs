@@ -108,9 +108,6 @@ pub struct Args {
     /// Keeps the answers and writes here, for `history check`
     #[arg(long, value_name = "FILE")]
     transcript: Option<PathBuf>,
-    /// Writes each question here, with every request that its board made meanwhile
-    #[arg(long, value_name = "FILE")]
-    trace: Option<PathBuf>,
     #[command(flatten)]
     rig: RigArgs,
 }
@@ -153,7 +150,7 @@ pub async fn run(args: &Args) -> Result<Option<Report>> {
     let script = Script { is_padded: args.files > 0, ..args.script.clone() };
     let farm = Farm::prepare(&script, &args.history, sheds, transcript, time, started).await?;
     let save = |findings: &play::Findings| args.save(&serde_json::json!({ "acts": findings.acts }));
-    let findings = farm.play_all(args.trace.as_deref(), save).await?;
+    let findings = farm.play_all(save).await?;
     let dimensions = Dimensions::of(args, &table, &farm.sheds.survey().await?)?;
     drop(farm);
     println!("{dimensions}");

@@ -1,6 +1,5 @@
 //! The users' side of a farm: the writers, the questions and the faults of each act.
 
-use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -116,14 +115,13 @@ impl<'a> Farm<'a> {
     }
 
     /// Plays the acts, and has each printed and `save`d as it ends. Then it counts every row.
-    /// The answers are only recorded. Each question's requests are added to the file `trace`.
+    /// The answers are only recorded.
     pub(super) async fn play_all(
         &self,
-        trace: Option<&Path>,
         save: impl Fn(&Findings) -> Result<()>,
     ) -> Result<Findings> {
         let (sheds, mut findings, mut traced) = (&self.sheds, Findings::default(), String::new());
-        let mut cards_are_filled = true;
+        let (trace, mut cards_are_filled) = (self.script.trace.as_ref(), true);
         for &act in &self.script.acts {
             if !std::mem::replace(&mut cards_are_filled, act != Act::EmptyDisks) {
                 fill_cards(sheds, self.script).await?;
@@ -189,6 +187,7 @@ impl<'a> Farm<'a> {
         let askings = self.askings(visits);
         if let Some(trace) = trace {
             *trace += &sheds.trace(&askings, || self.clock()).await?;
+            *trace += &times.records;
         }
         Ok(Figures {
             nodes,

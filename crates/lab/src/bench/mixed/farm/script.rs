@@ -1,6 +1,7 @@
 //! What the users' side does to a farm of any size: its acts, and their flags.
 
 use std::fmt;
+use std::path::PathBuf;
 use std::time::Duration;
 
 use clap::ValueEnum;
@@ -75,6 +76,9 @@ pub(super) struct Script {
     /// How many scans the bill is sampled from, and ten times as many routine questions
     #[arg(long, default_value_t = 6, value_parser = clap::value_parser!(u16).range(1..))]
     pub(super) billed_scans: u16,
+    /// Writes each question here, with every request that its board made meanwhile, and each job's record
+    #[arg(long, value_name = "FILE")]
+    pub(super) trace: Option<PathBuf>,
     #[command(flatten)]
     pub(super) ingest: Ingest,
     /// Whether `readings` has [padding](super::padding), which no question may read.

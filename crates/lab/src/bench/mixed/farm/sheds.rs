@@ -200,21 +200,7 @@ impl Sheds {
         askings: &[Asking],
         clock: impl Fn() -> Duration,
     ) -> Result<Vec<Cost>> {
-        let asked_on = |machine| {
-            (0..askings.len()).filter(move |&it| self.boards[askings[it].node].machine == machine)
-        };
-        let own_costs = self.machines.iter().enumerate().map(async |(at, machine)| {
-            let waits = self.as_seen_on(at, askings, &clock).await?;
-            let own = Order::OwnCosts(asked_on(at).map(|it| waits[it].clone()).collect());
-            anyhow::Ok((waits, machine.order::<Vec<Cost>>(own).await?))
-        });
-        let (waits, own_costs): (Vec<_>, Vec<_>) =
-            try_join_all(own_costs).await?.into_iter().unzip();
-        let mut costs = vec![Cost::default(); askings.len()];
-        for (machine, own) in own_costs.into_iter().enumerate() {
-            asked_on(machine).zip(own).for_each(|(index, cost)| costs[index] = cost);
-        }
-
+        let (mut costs, waits) = self.ask_about::<Cost>(askings, clock, Order::OwnCosts).await?;
         let jobs = Vec::from_iter((0..costs.len()).filter(|&index| costs[index].is_a_job));
         let help = waits.into_iter().zip(&self.machines).map(|(waits, machine)| {
             machine.order::<Vec<Cost>>(Order::HelpersCosts { waits, jobs: jobs.clone() })
@@ -226,16 +212,37 @@ impl Sheds {
     }
 
     /// Each of `askings` with its statements, and a line for each request of its board, copies included.
-    /// Only the boards of this machine can be traced.
     pub(super) async fn trace(
         &self,
         askings: &[Asking],
         clock: impl Fn() -> Duration,
     ) -> Result<String> {
-        let [Machine::Here(boards)] = &self.machines[..] else { return Ok(String::new()) };
-        let waits = self.as_seen_on(0, askings, clock).await?;
-        let lines = askings.iter().zip(boards.trace(&waits));
+        let (traces, _) = self.ask_about::<String>(askings, clock, Order::Trace).await?;
+        let lines = askings.iter().zip(traces);
         Ok(lines.map(|(asking, requests)| format!("\n{asking}{requests}")).collect())
+    }
+
+    /// What the machine of each of `askings` answers to an `order` about it, and all of them as each machine sees them.
+    async fn ask_about<T: DeserializeOwned + Default + Clone>(
+        &self,
+        askings: &[Asking],
+        clock: impl Fn() -> Duration,
+        order: fn(Vec<Waiting>) -> Order,
+    ) -> Result<(Vec<T>, Vec<Vec<Waiting>>)> {
+        let asked_on = |machine| {
+            (0..askings.len()).filter(move |&it| self.boards[askings[it].node].machine == machine)
+        };
+        let replies = self.machines.iter().enumerate().map(async |(at, machine)| {
+            let waits = self.as_seen_on(at, askings, &clock).await?;
+            let own = order(asked_on(at).map(|it| waits[it].clone()).collect());
+            anyhow::Ok((waits, machine.order::<Vec<T>>(own).await?))
+        });
+        let (waits, replies): (Vec<_>, Vec<_>) = try_join_all(replies).await?.into_iter().unzip();
+        let mut answers = vec![T::default(); askings.len()];
+        for (machine, own) in replies.into_iter().enumerate() {
+            asked_on(machine).zip(own).for_each(|(index, answer)| answers[index] = answer);
+        }
+        Ok((answers, waits))
     }
 
     /// `askings` by the clock and the numbers of one `machine`, on which the others' boards have none.

@@ -69,6 +69,12 @@ pub(super) struct Budget {
         default_value = "12GiB"
     )]
     memory: ByteSize,
+    /// Takes only this share of the spellings, counted from 0, and the audit. Other machines can take the others
+    #[arg(long, default_value = "0")]
+    share: usize,
+    /// How many shares there are
+    #[arg(long, default_value = "1")]
+    shares: usize,
 }
 
 struct Oracle {

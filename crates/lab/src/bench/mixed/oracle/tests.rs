@@ -74,7 +74,8 @@ impl Run {
             let exchange = Exchange { engine: "test", query, acknowledged, wait, setbacks, answer };
             transcript.answer(spelling, Class::Routine, &exchange)?;
         }
-        let budget = Budget { time: PATIENCE, overtime: PATIENCE, memory: ByteSize::gib(4) };
+        let (time, overtime, memory) = (PATIENCE, PATIENCE, ByteSize::gib(4));
+        let budget = Budget { time, overtime, memory, share: 0, shares: 1 };
         check(&self.data, self.totals.clone(), &paths, THREADS, &budget).await
     }
 

@@ -92,7 +92,11 @@ pub(in crate::bench::mixed) async fn check(
     threads: usize,
     budget: &Budget,
 ) -> Result<Verdict> {
-    let (flushes, answers) = transcript::read(transcripts)?;
+    ensure!(budget.share < budget.shares, "--share must be less than --shares");
+    let (flushes, mut answers) = transcript::read(transcripts)?;
+    let spellings = BTreeSet::from_iter(answers.iter().map(|it| it.spelling.clone()));
+    let own: BTreeSet<_> = spellings.iter().skip(budget.share).step_by(budget.shares).collect();
+    answers.retain(|it| it.spelling.starts_with(AUDIT) || own.contains(&it.spelling));
     let oracle = &Oracle::new(data, totals, &flushes).await?;
     duckdb::limit(&oracle.duckdb, threads, budget.memory).await?;
 

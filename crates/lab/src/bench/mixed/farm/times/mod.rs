@@ -14,6 +14,7 @@ use std::time::Duration;
 
 use futures::{StreamExt, stream};
 use serde::{Deserialize, Serialize};
+use serde_json::{Map, Value, json};
 
 use self::job::{Job, Record};
 use self::light::Light;
@@ -35,6 +36,9 @@ pub(super) struct Times {
     /// The scans that were not answered, or whose tasks the nodes did not show.
     untraced: usize,
     light: Light,
+    /// What the nodes said of each job, for the trace.
+    #[serde(skip)]
+    pub(super) records: String,
 }
 
 /// The name of the board that has, or had, each node's id. A board has a new id after each start.
@@ -74,8 +78,10 @@ impl Times {
         let client = &client.clone().timeout(ANSWER_WITHIN);
         let trace = async |&(visit, exchange): &(&Visit, &Exchange)| {
             let id = exchange.answer.as_ref().ok()?.query_id.as_ref()?;
-            let record = client.at(visit.seat).get::<Record>(&format!("/v1/queries/{id}")).await;
-            Some(Job::of(visit, exchange, &record.ok()?, roll, farm))
+            let said =
+                client.at(visit.seat).get::<Value>(&format!("/v1/queries/{id}")).await.ok()?;
+            let job = Job::of(visit, exchange, &Record::deserialize(&said).ok()?, roll, farm);
+            Some(job.map(|job| (job, format!("\n# the job of {}\n{said}\n", visit.shape))))
         };
         let traces: Vec<_> =
             stream::iter(&queries).map(trace).buffered(ASKED_AT_ONCE).collect().await;
@@ -83,8 +89,12 @@ impl Times {
             visit.class == Class::Scan && trace.is_none()
         };
         let untraced = queries.iter().zip(&traces).filter(is_untraced).count();
-        let jobs = Vec::from_iter(traces.into_iter().flatten().flatten());
-        Times { table: Table::of(&jobs, farm), jobs, untraced, light: Light::of(visits) }
+        let (jobs, mut records): (Vec<_>, String) = traces.into_iter().flatten().flatten().unzip();
+        let speed = |name: &String| Some(farm.boards.iter().find(|it| it.name == *name)?.speed);
+        let boards =
+            Map::from_iter(roll.0.iter().map(|(id, it)| (id.clone(), json!((it, speed(it))))));
+        records += &format!("\n# each node's board and speed\n{}\n", Value::from(boards));
+        Times { table: Table::of(&jobs, farm), jobs, untraced, light: Light::of(visits), records }
     }
 
     /// How many times the 90% mark the last task took, in the median job and in the worst.

@@ -48,7 +48,7 @@ pub async fn run(args: &Args) -> Result<Vec<(String, Value)>> {
     let time = || args.farm_time();
     let farm = Farm::prepare(&args.script, &args.history, sheds, transcript, time, started).await?;
     let save = |it: &Findings| Ok(fs::write(args.file("json"), serde_json::to_vec(&it.acts)?)?);
-    let findings = farm.play_all(None, save).await?;
+    let findings = farm.play_all(save).await?;
     println!("{}", findings.summary.join(" "));
     Ok(findings.acts)
 }
