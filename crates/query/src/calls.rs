@@ -35,6 +35,7 @@ fn handlers() -> Vec<Handler> {
         handler::<swarm::OpenJob>(),
         handler::<swarm::RunLastStep>(),
         handler::<swarm::RunTask>(),
+        handler::<swarm::Prepare>(),
         handler::<swarm::ReadActivity>(),
         handler::<swarm::StockCard>(),
         handler::<swarm::Stage>(),

@@ -23,8 +23,10 @@ pub(super) fn relieve(
     for (unit, choice) in choices.iter().enumerate() {
         choice.iter().take(1).for_each(|&node| own[node].push(unit));
     }
+    let mut is_past_help = vec![false; loads.len()];
     for _ in 0..units.len() {
-        let Some(busiest) = (0..loads.len()).max_by_key(|&it| time(it, loads[it])) else { return };
+        let others = (0..loads.len()).filter(|&it| !is_past_help[it]);
+        let Some(busiest) = others.max_by_key(|&it| time(it, loads[it])) else { return };
         let peak = time(busiest, loads[busiest]);
         let fits = |node: usize, rows: u64| time(node, rows) < peak - peak / LEAST_GAIN_ONE_IN;
 
@@ -46,7 +48,14 @@ pub(super) fn relieve(
                 }
             }
         }
-        let Some(mut to) = end else { return };
+        let Some(mut to) = end else {
+            // The time of a slow node is a cautious guess, so the scan may yet wait for the next.
+            if peak == loads[busiest] {
+                return;
+            }
+            is_past_help[busiest] = true;
+            continue;
+        };
         while let Some(unit) = handed[to] {
             let (from, rows) = (choices[unit][0], units[unit].rows);
             let place = choices[unit].iter().position(|&it| it == to);

@@ -38,8 +38,10 @@ pub struct Home {
     pub is_eased: bool,
 }
 
-/// An eased node reads one in this many of its usual share. It is also slow to begin a task, and gets parts to do.
+/// An eased node reads at most one in this many of its usual share.
 const EASED_ONE_IN: u64 = 6;
+/// It is slow to hear of a job and to plan it too, which counts as so many rows. So it has no part in a short scan.
+const EASED_BEGINNING_ROWS: u64 = 10_000_000;
 
 /// A card that is only this slow keeps its tiles, and leaves more of them to their other holders. It is found slow
 /// in the midst of scans, which would have to download every tile that moved.
@@ -57,9 +59,13 @@ impl Home {
         if self.slowness <= SLOWNESS_THAT_MOVES_NOTHING { 1 } else { self.slowness }
     }
 
-    /// It reads one in this many of a full share of a scan.
-    pub(super) fn reads_one_in(self) -> u64 {
-        u64::from(self.slowness) * if self.is_eased { EASED_ONE_IN } else { 1 }
+    /// How many rows a sound node would scan while this one scans so many.
+    pub(super) fn time_for(self, rows: u64) -> u64 {
+        let rows = match self.is_eased && rows > 0 {
+            true => (rows + EASED_BEGINNING_ROWS) * EASED_ONE_IN,
+            false => rows,
+        };
+        rows * u64::from(self.slowness)
     }
 
     #[cfg(test)]
@@ -148,8 +154,15 @@ pub(super) fn pieces(files: &[ScanFile], piece_rows: u64) -> Vec<Piece> {
     files.iter().flat_map(|file| Piece::parts_of(file, 1 << parts(file).ilog2())).collect()
 }
 
+/// Those of `homes` that are not eased, if they are `enough`.
+fn without_the_eased(homes: &[Home], enough: usize) -> Vec<Home> {
+    let sound = Vec::from_iter(homes.iter().copied().filter(|home| !home.is_eased));
+    if sound.len() >= enough.max(1) { sound } else { homes.to_vec() }
+}
+
 /// The home of each of `tasks`. If they do not go round, those that most of `units` prefer.
 pub(super) fn of_tasks(homes: &[Home], units: &[Unit], tasks: usize) -> Vec<Home> {
+    let homes = without_the_eased(homes, tasks);
     let mut wanted: Vec<(u64, Home)> = homes.iter().map(|&home| (0, home)).collect();
     for unit in units.iter().filter(|_| (1..homes.len()).contains(&tasks)) {
         if let Some((rows, _)) = wanted.iter_mut().min_by_key(|(_, home)| home.distance(unit.name))
@@ -186,9 +199,11 @@ pub(super) fn task_of_each(
         loads.entry(home).or_default().push((0, task));
     }
     let readers = Vec::from_iter(readers.iter().map(|it| it.filter(|it| loads.contains_key(it))));
+    // Beside tiles there are few other rows. Without any, all of an eased node's share would have to be fetched again.
+    let enough = if readers.iter().any(Option::is_some) { 1 } else { loads.len() };
+    let homes = without_the_eased(&Vec::from_iter(loads.keys().copied()), enough);
     let units = units.iter().zip(readers);
     let unheld = units.clone().filter(|(_, reader)| reader.is_none()).map(|(unit, _)| *unit);
-    let homes = Vec::from_iter(loads.keys().copied());
     let mut settled = settle(&Vec::from_iter(unheld), &homes, slack_rows).into_iter();
     // In turn rather than in runs, so that a filter which rules out a season leaves the tasks even.
     let task_of = |(unit, reader): (&Unit, Option<Home>)| {

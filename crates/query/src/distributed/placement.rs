@@ -47,7 +47,7 @@ pub(super) fn readers(units: &[Unit], present: &[Home], away: &[Home]) -> Vec<Op
     for (unit, choice) in units.iter().zip(&choices) {
         choice.iter().take(1).for_each(|&at| loads[at] += unit.rows);
     }
-    let time = |at: usize, rows: u64| rows * present[at].reads_one_in();
+    let time = |at: usize, rows: u64| present[at].time_for(rows);
     for _ in 0..MOST_PASSES {
         let mut has_moved = false;
         for (unit, choice) in units.iter().zip(&mut choices) {
@@ -84,6 +84,7 @@ pub(super) fn of_shares(homes: &[Home], shares: usize) -> Vec<Home> {
             let at_site = chosen.iter().filter(|other| other.site == home.site);
             (
                 at_site.clone().filter(|other| other == home).count(),
+                home.is_eased,
                 at_site.count(),
                 home.distance(name),
             )
@@ -106,6 +107,10 @@ mod tests {
 
     fn tiles(count: u64) -> Vec<Unit> {
         (0..count).map(|name| Unit { name, rows: 1, placed_among: Some(usize::MAX) }).collect()
+    }
+
+    fn of_the_farm(count: u64) -> Vec<Unit> {
+        tiles(count).into_iter().map(|it| Unit { rows: 6_750_000, ..it }).collect()
     }
 
     fn loads(readers: &[Option<Home>]) -> BTreeMap<Home, usize> {
@@ -166,7 +171,7 @@ mod tests {
 
     #[test]
     fn an_eased_node_reads_a_sixth_and_no_tile_leaves_its_cards() {
-        let (homes, tiles) = (farm(4, 20), tiles(4_000));
+        let (homes, tiles) = (farm(4, 20), of_the_farm(4_000));
         let mut eased = homes.clone();
         eased[0].is_eased = true;
         let readers = readers(&tiles, &eased, &[]);
@@ -176,6 +181,22 @@ mod tests {
         assert!(tiles.iter().zip(&readers).all(is_held));
         let loads = loads(&readers);
         assert!((13..20).contains(&(100 * loads[&eased[0]] / loads[&eased[1]])), "{loads:?}");
+    }
+
+    #[test]
+    fn among_hundreds_an_eased_node_reads_only_what_no_sound_one_holds() {
+        let mut homes = farm(40, 700);
+        homes.iter_mut().step_by(11).for_each(|home| home.is_eased = true);
+        for (days, most) in [(7, 1), (30, 2), (182, 10)] {
+            let tiles = of_the_farm(days * 32);
+            let readers = readers(&tiles, &homes, &[]);
+            for (tile, reader) in tiles.iter().zip(&readers) {
+                let must = holders(tile.name, &homes).all(|at| homes[at].is_eased);
+                assert_eq!(reader.unwrap().is_eased, must, "{days} days");
+            }
+            let sound = loads(&readers).into_iter().filter(|(home, _)| !home.is_eased);
+            assert!(sound.filter(|(_, tiles)| *tiles > most).count() < 4, "{days} days");
+        }
     }
 
     #[test]

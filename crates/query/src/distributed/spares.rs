@@ -36,6 +36,11 @@ impl Loan<'_> {
 }
 
 impl StagedPlan {
+    /// Sees to it that there is a spare.
+    pub(super) async fn prepare(&self, node: &TaskContext) -> Result<()> {
+        self.borrow(node).await.map(|(.., loan)| loan.give_back())
+    }
+
     /// The marked plan, ready to run once, and the context to run it in.
     pub(super) async fn borrow(
         &self,

@@ -37,9 +37,6 @@ const LONG_UNSEEN: Duration = Duration::from_secs(1);
 const LONGEST_GAP: Duration = Duration::from_secs(15);
 const MOST_CHANGES_BETWEEN_POLLS: u64 = 200;
 
-/// Nodes that poll more often than this are as good as awake.
-const WORTH_ROUSING: Duration = Duration::from_secs(1);
-
 /// How many entries the loser of a race reads at once.
 const READ_AHEAD: u64 = 4;
 
@@ -134,8 +131,6 @@ struct Known {
     /// When this node last began a task of a query.
     queried_at: Option<Moment>,
     crowded_until: Option<Moment>,
-    /// By when all will have seen the last entry that was to [rouse](Board::rouse_swarm) them.
-    all_roused_by: Option<Moment>,
     /// When this was last known to be the head.
     current_at: Option<Moment>,
     /// Since when there has been no long gap between such moments.
@@ -203,36 +198,11 @@ impl Board {
     }
 
     /// Roughly the longest that any node in `participant_set` now waits between polls.
-    fn poll_interval(&self, participant_set: ParticipantSet) -> Duration {
+    pub(super) fn poll_interval(&self, participant_set: ParticipantSet) -> Duration {
         let roster = self.member.roster();
         self.known.read(|Known { changes, postings, .. }| {
             changes.interval(participant_set, &roster, !postings.is_empty(), self.env().now())
         })
-    }
-
-    /// How long all of `participant_set` may take to see a change. Some may be asleep yet, though there has just been one.
-    pub(super) fn waking(&self, participant_set: ParticipantSet) -> Duration {
-        let asleep_for =
-            self.known.read(|known| known.all_roused_by).map(|at| at - self.env().now());
-        self.poll_interval(participant_set).max(asleep_for.unwrap_or_default())
-    }
-
-    /// Has the nodes of a large swarm poll quickly, if they do not. The sign is an entry that changes nothing.
-    pub(super) async fn rouse_swarm(&self) -> Result<()> {
-        let on_call = ParticipantSet::on_call(&self.member.roster(), self.member.build());
-        let _writing = self.writing.lock().await;
-        if self.poll_interval(on_call) < WORTH_ROUSING {
-            return Ok(());
-        }
-        if !self.is_nearly_current() {
-            self.refresh().await?;
-        }
-        let (next, postings) = self.known.read(|known| (known.next, known.postings.clone()));
-        match self.chain.claim(next, &postings).await? {
-            Claim::Won => self.learn(next, postings),
-            Claim::Lost(theirs) => self.learn(next, theirs),
-        }
-        Ok(())
     }
 
     /// The narrowest participant set whose jobs concern this node.
@@ -440,12 +410,7 @@ impl Board {
                 known.postings.values().chain(postings.values()).map(|it| it.participant_set);
             // Between two empty boards there was a job, and it was over before we looked.
             let concerned = concerned.max().unwrap_or(narrowest);
-            if count == 1 && postings == known.postings {
-                known.all_roused_by = Some(now + polling::SLOWEST);
-                known.changes.note(count, ParticipantSet::EVERYBODY, now);
-            } else {
-                known.changes.note(count, concerned, now);
-            }
+            known.changes.note(count, concerned, now);
             known.sightings.retain(|job, _| postings.contains_key(job));
             for (job, posting) in postings.iter() {
                 if known.postings.get(job).map(|it| it.renewed) != Some(posting.renewed) {

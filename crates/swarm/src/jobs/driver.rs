@@ -115,6 +115,8 @@ impl Work {
             }
         }
         let (mut refusals, mut refused_between) = (0, None);
+        let mut on_trial = self.worker.worker_set.on_trial();
+        on_trial.retain(|node| has_holders && !view.plan.is_eased(node.as_u64()));
         env.sleep_until(ready + TIMINGS.least_age / 2).await;
         loop {
             let tick = env.now()
@@ -136,8 +138,8 @@ impl Work {
                 outrun
                     .lock()
                     .extend(scene.tasks.iter().filter(was_lost).map(|it| (stage, it.owner)));
-                scene.outrun =
-                    outrun.lock().iter().filter(|it| it.0 < stage).map(|it| it.1).collect();
+                scene.outrun.clone_from(&on_trial);
+                scene.outrun.extend(outrun.lock().iter().filter(|it| it.0 < stage).map(|it| it.1));
                 TIMINGS.next(&scene, env.now())
             };
             match action {

@@ -27,7 +27,7 @@ const BUSY_ONE_IN: u32 = 4;
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub(super) enum Remedy {
-    /// Nothing yet. Of hundreds, a few are slow in each scan by chance, so it takes two scans to be eased.
+    /// Nothing yet. Of hundreds, a few are slow in each scan by chance, so it takes two scans in turn to be eased.
     Watch,
     /// It works, but slowly, and others have its data too. So it is given less.
     Ease,
@@ -38,8 +38,9 @@ pub(super) enum Remedy {
 
 pub(super) type Laggards = BTreeMap<NodeId, Remedy>;
 
-/// Those of a job that has been answered. In a crowd of jobs, tasks are slow by the luck of their turns.
-pub(super) fn of_job(view: &View, board: &Board) -> Laggards {
+/// Those of a job that has been answered, and with no remedy the holders of tiles that did well. In a crowd of jobs,
+/// tasks are slow by the luck of their turns.
+pub(super) fn of_job(view: &View, board: &Board) -> BTreeMap<NodeId, Option<Remedy>> {
     let job = &view.job;
     let of_stage = |stage| match view.is_read_whole(stage) {
         true => among(view, stage, 0..job.placement.tasks(stage)),
@@ -49,11 +50,18 @@ pub(super) fn of_job(view: &View, board: &Board) -> Laggards {
     let relayed = tasks.filter_map(|task| Some(view.state(task).output()?.laggards.clone()));
     let was_crowded = board.was_crowded(Duration::from_millis(job.age_ms(&view.bucket)));
     let mut laggards = Laggards::from_iter((0..job.stages()).flat_map(of_stage));
-    match was_crowded {
-        true => laggards.retain(|_, remedy| *remedy == Remedy::Rest),
-        false => laggards.extend(relayed.flatten()),
+    let mut verdicts = BTreeMap::new();
+    if was_crowded {
+        laggards.retain(|_, remedy| *remedy == Remedy::Rest);
+    } else {
+        laggards.extend(relayed.flatten());
+        let first = (0..job.stages()).filter(|&stage| job.inputs[stage].is_empty());
+        let owners = first.flat_map(|it| job.tasks(it)).filter_map(|it| job.placement.owner(it));
+        verdicts
+            .extend(owners.filter(|it| view.plan.may_be_asked(it.as_u64())).map(|it| (it, None)));
     }
-    laggards
+    verdicts.extend(laggards.into_iter().map(|(node, remedy)| (node, Some(remedy))));
+    verdicts
 }
 
 /// Those that `task` has met as a relay, and is to pass on.

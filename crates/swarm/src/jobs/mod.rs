@@ -46,6 +46,7 @@ mod late;
 mod local;
 mod long_statement;
 mod manifest;
+mod notice;
 mod participant_set;
 mod parts;
 mod placement;
@@ -65,6 +66,7 @@ mod work;
 mod worker;
 mod worker_set;
 
+use std::any::Any;
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::sync::Arc;
@@ -94,6 +96,7 @@ pub use self::keys::AnswerSlot;
 pub use self::last_step::LastStep;
 pub use self::local::LocalJob;
 pub use self::long_statement::{Earlier, LongStatement, Working};
+pub use self::notice::Notice;
 pub use self::parts::Part;
 pub use self::progress::{JobState, Progress, StageProgress, TaskProgress, TaskStatus};
 pub use self::reports::Activity;
@@ -127,7 +130,7 @@ pub trait Runner: Send + Sync + 'static {
 
 /// One job's plan, as one node sees it.
 #[async_trait]
-pub trait Plan: Send + Sync + 'static {
+pub trait Plan: Any + Send + Sync {
     /// Does one task, and returns a small result. It may be dropped at any point, and other nodes
     /// may be doing the same task: only the result that wins the task's chain counts.
     async fn run(&self, assignment: Assignment) -> Result<Bytes, Fault>;
@@ -139,6 +142,14 @@ pub trait Plan: Send + Sync + 'static {
     /// only time.
     async fn run_in_quarantine(&self, _assignment: Assignment) -> Result<Bytes, Fault> {
         Err(Fault::Lethal)
+    }
+
+    /// Gets ready at a node that has no task to begin with, but will be waited for later: for parts, or for the answer.
+    async fn prepare(&self) {}
+
+    /// Whether `node` has been given little or nothing of what it holds, because it is slow.
+    fn is_eased(&self, _node: u64) -> bool {
+        false
     }
 
     /// About how many bytes of `task`'s input its own node may have cached, which any other would
@@ -331,24 +342,22 @@ impl Jobs {
         }
     }
 
-    /// Says that a job for so many `nodes` may be submitted in a moment. If they are hundreds, they wake meanwhile.
-    pub fn rouse_swarm(&self, nodes: usize) {
-        if nodes > participant_set::SMALLEST {
-            let worker = self.worker.clone();
-            self.worker.detach(async move { worker.board.rouse_swarm().await });
-        }
-    }
-
     /// Hands a job to the swarm, or joins the one that got this id first. While the swarm is
     /// behind, a new query is refused before anything is written.
     pub async fn submit(&self, id: &str, spec: Spec) -> Result<Handle, Error> {
-        let is_joinable = spec.kind == Kind::Query;
-        self.post(id, spec, is_joinable).await
+        self.notice(Some(id)).submit(spec).await
     }
 
-    async fn post(&self, id: &str, spec: Spec, is_joinable: bool) -> Result<Handle, Error> {
+    /// Some nodes may have been `told` of the job already.
+    async fn post(
+        &self,
+        id: &str,
+        spec: Spec,
+        is_joinable: bool,
+        told: Option<notice::Told>,
+    ) -> Result<Handle, Error> {
         let worker = &self.worker;
-        if spec.kind == Kind::Query && worker.board.is_behind() {
+        if spec.kind == Kind::Query && told.is_none() && worker.board.is_behind() {
             return self.join(id, &spec.statement).await?.ok_or(Error::Busy);
         }
         let (key, env, member) = (self.worker.key_of(id), worker.env(), worker.member.clone());
@@ -359,12 +368,14 @@ impl Jobs {
         let named = spec.stages.iter().flat_map(|stage| stage.affinities.iter().flatten().copied());
         let mut worker_set = worker.worker_set.among(&member, &named.collect());
         let on_call = ParticipantSet::on_call(&roster, build);
-        let participant_set = ParticipantSet::for_job(&spec.stages, &worker_set).min(on_call);
+        let needed = || ParticipantSet::for_job(&spec.stages, &worker_set).min(on_call);
+        let participant_set = told.map_or_else(needed, |(told, _)| told);
         // Its client keeps this node awake, on call or not.
         worker_set.extend(
             roster.node(member.lease().node()).filter(|node| !on_call.holds(node)).cloned(),
         );
-        let waking = worker.board.waking(participant_set);
+        let asleep_for = told.map(|(_, heard_by)| heard_by - env.now()).unwrap_or_default();
+        let waking = worker.board.poll_interval(participant_set).max(asleep_for);
         let ours = move || {
             Job::new(&id, spec, nonce, &member, (&worker_set, participant_set), waking, born)
         };
@@ -410,11 +421,7 @@ impl Jobs {
 
     /// Hands the swarm a job that nobody can join, and that ends if its handle is dropped.
     pub async fn submit_unnamed(&self, spec: Spec) -> Result<Handle, Error> {
-        let env = self.worker.env();
-        let id = format!("{:016x}{:016x}", env.random_u64(), env.random_u64());
-        let mut handle = self.post(&id, spec, false).await?;
-        handle.cancel_on_drop = true;
-        Ok(handle)
+        self.notice(None).submit(spec).await
     }
 
     /// Lets any node follow and cancel work that this node does by itself.
@@ -600,6 +607,11 @@ impl Handle {
         self.view.job.plan.clone()
     }
 
+    /// What this node's [`Runner`] has made of that, if it is a `P`.
+    pub fn open_plan<P: Plan>(&self) -> Option<Arc<P>> {
+        (self.view.plan.clone() as Arc<dyn Any + Send + Sync>).downcast().ok()
+    }
+
     /// Keeps the job's rows, and what it pins, in the bucket until the result is dropped. The job
     /// leaves the board with its last task, and its answer may be read for much longer.
     pub fn keep_for_reading(&self) -> Vec<Task<()>> {
@@ -684,7 +696,9 @@ impl Handle {
         let (results, copied) = futures::join!(results, self.keep_copy());
         let results = copied.and(results)?;
         let (worker, view) = (self.jobs.worker.clone(), self.view.clone());
-        self.jobs.worker.detach(async move { worker.worker_set.judge(&view, &worker.board).await });
+        self.jobs.worker.detach(async move {
+            worker.worker_set.judge(&view, &worker.board, &worker.member).await
+        });
         Ok(results)
     }
 

@@ -82,7 +82,7 @@ pub(super) struct Scene<'a> {
     /// If the stage is [wide](super::job::Job::is_wide). Otherwise the driver reads its tasks, and their stand-bys need no summons.
     pub(super) relays: Vec<SeenRelay>,
     pub(super) driver: NodeId,
-    /// The nodes whose tasks in earlier stages were done by others.
+    /// The nodes whose tasks in earlier stages were done by others, and those that are [on trial](super::worker_set).
     pub(super) outrun: BTreeSet<NodeId>,
     /// When the stage had its inputs.
     pub(super) ready: Moment,

@@ -130,8 +130,8 @@ impl Work {
 
     pub(super) async fn run<Never>(&self) -> Never {
         let stages = join_all((0..self.view.job.stages()).map(|stage| self.work_on(stage)));
-        let work =
-            async { tokio::join!(biased; stages, self.drive().boxed(), self.take_deals().boxed()) };
+        let (drive, deals) = (self.drive().boxed(), self.take_deals().boxed());
+        let work = async { tokio::join!(biased; stages, drive, deals, self.prepare()) };
         tokio::select! {
             biased;
             () = self.worker.until_excused(&self.view) => {}
@@ -139,6 +139,22 @@ impl Work {
             never = self.view.reports.write(&self.view, self.name) => never,
         }
         std::future::pending().await
+    }
+
+    /// A slow node would take long to get ready for a part, and the answer would wait for the client's.
+    async fn prepare(&self) {
+        let (view, job) = (&self.view, &self.view.job);
+        let mut first = (0..job.stages()).filter(|&stage| job.inputs[stage].is_empty());
+        let has_task =
+            |stage| job.tasks(stage).any(|it| job.placement.owner(it) == Some(self.name));
+        if job.kind != Kind::Query || first.clone().any(has_task) {
+            return;
+        }
+        let is_for_most = |stage| job.placement.tasks(stage) * 2 > job.placement.nodes();
+        if !(first.any(is_for_most) && view.plan.is_eased(self.name.as_u64())) {
+            view.until_client().await;
+        }
+        view.plan.prepare().await;
     }
 
     async fn work_on(&self, stage: usize) {

@@ -21,7 +21,7 @@ use super::task_permits::TaskPermits;
 use super::view::View;
 use super::work::Work;
 use super::worker_set::{WorkerSet, name_in};
-use super::{Assignment, Error, Fault, Kind, Plan, Runner};
+use super::{Assignment, Error, Fault, Kind, Plan, Runner, notice};
 use crate::{Member, Roster};
 
 /// A job that no client has asked after for this long is taken down. It has not ended: whoever
@@ -346,10 +346,11 @@ impl Worker {
         }
     }
 
-    /// A posting can arrive before its job, and if the submitter dies, without it.
+    /// A posting can arrive [before its job](notice), and if the submitter dies, without it.
     async fn await_job(&self, key: JobKey) -> Arc<View> {
-        let mut pause = Duration::from_millis(5);
+        let (env, began) = (self.env(), self.env().now());
         loop {
+            let sent = env.now();
             match self.load(key).await {
                 Ok(Some(view)) => return view,
                 Ok(None) => {}
@@ -359,8 +360,9 @@ impl Worker {
                     std::future::pending().await
                 }
             }
-            self.env().sleep(self.env().jitter(pause)).await;
-            pause = (pause * 2).min(RETRY * 5);
+            let concerned = self.board.postings().get(&key).map(|it| it.participant_set);
+            let nodes = concerned.unwrap_or_default().size(&self.member.roster());
+            env.sleep_until(sent + env.jitter(notice::pause(env.since(began), nodes))).await;
         }
     }
 

@@ -5,13 +5,16 @@
 //! [lagged](super::laggards) *rests*, and is left out of the next jobs. That goes as well for a node that has died
 //! and is still in the roster. One that was merely slow with data that others hold too is *eased*: it is given less.
 //!
-//! Either ends by itself, and is twice as long if the node then lags again. All of this is one hint:
+//! Either ends by itself, and is longer if the node then lags again. One that was eased is then *on trial*: its task is
+//! raced from the start, so that finding it still slow holds nothing up. All of this is one hint:
 //! if it is lost, or two judges overwrite each other, one more job is slow.
 //!
 //! A board that has restarted is in the roster twice until its old id is buried, and nothing there says which id is
 //! alive. So each disk is in the set once, under either id, and whichever node has the disk [answers to that](name_in).
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::time::Duration;
 
 use apiary_bucket::{Bucket, Moment, Result};
@@ -32,9 +35,10 @@ const IN_DEMAND_FOR: Duration = Duration::from_secs(60);
 const CURRENT_FOR: Duration = Duration::from_millis(500);
 
 const SHORTEST_REST_SECONDS: u32 = 60;
-/// An eased node takes two scans to find, and costs little if it has recovered.
-const SHORTEST_EASE_SECONDS: u32 = 240;
 const LONGEST_REST_SECONDS: u32 = 960;
+/// Each node has a time of its own in this range, so that few are on trial at once.
+const FIRST_EASE_SECONDS: Range<u32> = 120..240;
+const LONGEST_EASE_SECONDS: u32 = 3_600;
 
 /// About one node in this many can be resting. If more lag, the fault is not theirs.
 const NODES_PER_REST: usize = 4;
@@ -50,10 +54,53 @@ struct Rest {
     remedy: Remedy,
 }
 
+/// What a job's verdict on a node does to its entry.
+#[derive(Debug, PartialEq, Eq)]
+enum Ruling {
+    Stands,
+    Cleared,
+    Begins(Remedy, u32),
+}
+
 impl Rest {
+    /// After the `verdict` on `node` of a job that was `submitted` then. It is `None` if the node did well.
+    fn next(
+        earlier: Option<Rest>,
+        verdict: Option<Remedy>,
+        submitted: DateTime<Utc>,
+        node: NodeId,
+    ) -> Ruling {
+        use Remedy::{Ease, Rest, Watch};
+        let Range { start, end } = FIRST_EASE_SECONDS;
+        let first_ease = start + (node.as_u64() % u64::from(end - start)) as u32;
+        let Some(earlier) = earlier else {
+            return match verdict {
+                None => Ruling::Stands,
+                Some(Rest) => Ruling::Begins(Rest, SHORTEST_REST_SECONDS),
+                Some(_) => Ruling::Begins(Watch, 0),
+            };
+        };
+        // Another job that ran at the same time has seen to it.
+        let is_known = submitted < earlier.began || earlier.reaches(submitted, 1);
+        let longer = |times, longest| earlier.seconds.saturating_mul(times).min(longest);
+        match (earlier.remedy, verdict) {
+            (Watch | Ease, Some(Rest)) => Ruling::Begins(Rest, SHORTEST_REST_SECONDS),
+            (Watch, None) => Ruling::Cleared,
+            _ if is_known => Ruling::Stands,
+            (Rest, None) => Ruling::Stands,
+            (Ease, None) => Ruling::Begins(Watch, 0),
+            (Rest, Some(Rest)) => Ruling::Begins(Rest, longer(2, LONGEST_REST_SECONDS)),
+            (Ease, Some(_)) => Ruling::Begins(Ease, longer(4, LONGEST_EASE_SECONDS)),
+            (Watch | Rest, Some(_)) => Ruling::Begins(Ease, first_ease),
+        }
+    }
+
     /// Whether `time` is less than `lengths` times its length from its beginning.
     fn reaches(self, time: DateTime<Utc>, lengths: i64) -> bool {
-        let seconds = self.seconds.min(LONGEST_REST_SECONDS);
+        let seconds = self.seconds.min(match self.remedy {
+            Remedy::Rest => LONGEST_REST_SECONDS,
+            Remedy::Watch | Remedy::Ease => LONGEST_EASE_SECONDS,
+        });
         (time - self.began).abs() < TimeDelta::seconds(lengths * i64::from(seconds))
     }
 }
@@ -119,7 +166,7 @@ impl WorkerSet {
         nodes.into_iter().cloned().collect()
     }
 
-    /// The nodes on call to which `remedy` applies just now.
+    /// The nodes on call to which `remedy` applies just now. If they are too many, those that have lagged most often.
     pub(super) fn under(&self, remedy: Remedy, member: &Member) -> BTreeSet<NodeId> {
         let (roster, build) = (member.roster(), member.build());
         let (now, rests) = (self.bucket.store_time(), self.rests.lock());
@@ -128,36 +175,48 @@ impl WorkerSet {
         let places = (on_call.clone().count() + NODES_PER_REST / 2) / NODES_PER_REST;
         let applies = |it: &Rest| (it.build, it.remedy) == (build, remedy) && it.reaches(now, 1);
         let ids = on_call.map(|node| node.id);
-        ids.filter(|id| rests.get(id).is_some_and(applies)).take(places).collect()
+        let mut ids = Vec::from_iter(ids.filter(|id| rests.get(id).is_some_and(applies)));
+        ids.sort_by_key(|id| Reverse(rests[id].seconds));
+        ids.into_iter().take(places).collect()
     }
 
-    /// Rests or eases the nodes that held up the job of `view`, which has been answered.
-    pub(super) async fn judge(&self, view: &View, board: &Board) -> Result<()> {
-        let laggards = laggards::of_job(view, board);
-        if laggards.is_empty() {
+    /// The nodes whose easing has run out, and that have yet to show that they are sound.
+    pub(super) fn on_trial(&self) -> BTreeSet<NodeId> {
+        let (now, rests) = (self.bucket.store_time(), self.rests.lock());
+        let is_on_trial = |it: &Rest| it.remedy == Remedy::Ease && !it.reaches(now, 1);
+        rests.iter().filter(|(_, rest)| is_on_trial(rest)).map(|(&node, _)| node).collect()
+    }
+
+    /// Rests or eases the nodes that held up the job of `view`, which has been answered, and clears those that did well.
+    pub(super) async fn judge(&self, view: &View, board: &Board, member: &Member) -> Result<()> {
+        let (job, verdicts) = (&view.job, laggards::of_job(view, board));
+        let is_doubted = |it: &Rest| it.remedy != Remedy::Rest;
+        let is_news = |(node, verdict): (&NodeId, &Option<Remedy>)| {
+            verdict.is_some() || self.rests.lock().get(node).is_some_and(is_doubted)
+        };
+        if !verdicts.iter().any(is_news) {
             return Ok(());
         }
         self.read_rests().await;
-        let (began, mut rests) = (self.bucket.store_time(), self.rests.lock().clone());
-        rests.retain(|_, rest| rest.reaches(began, 3));
-        let (build, before) = (view.job.build, rests.clone());
-        for (node, remedy) in laggards {
-            let earlier = rests.get(&node).filter(|rest| rest.build == build);
-            let earlier = earlier.filter(|it| it.remedy != Remedy::Watch || it.reaches(began, 1));
-            let (remedy, seconds) = match earlier {
-                None if remedy == Remedy::Ease => (Remedy::Watch, SHORTEST_REST_SECONDS),
-                // Another job that ran at the same time has seen to it.
-                Some(rest) if rest.remedy >= remedy && rest.reaches(view.job.submitted, 1) => {
-                    continue;
+        let (now, roster) = (self.bucket.store_time(), member.roster());
+        let mut rests = self.rests.lock().clone();
+        rests.retain(|&node, rest| match is_doubted(rest) {
+            true => roster.node(node).is_some(),
+            false => rest.reaches(now, 3),
+        });
+        let before = rests.clone();
+        for (node, verdict) in verdicts {
+            let earlier = rests.get(&node).filter(|rest| rest.build == job.build).copied();
+            match Rest::next(earlier, verdict, job.submitted, node) {
+                Ruling::Stands => {}
+                Ruling::Cleared => drop(rests.remove(&node)),
+                Ruling::Begins(remedy, seconds) => {
+                    if remedy != Remedy::Watch {
+                        tracing::info!(%node, seconds, ?remedy, "a node held up a job");
+                    }
+                    rests.insert(node, Rest { began: now, seconds, build: job.build, remedy });
                 }
-                Some(rest) if rest.remedy >= remedy => {
-                    (remedy, rest.seconds.saturating_mul(2).min(LONGEST_REST_SECONDS))
-                }
-                _ if remedy == Remedy::Ease => (remedy, SHORTEST_EASE_SECONDS),
-                _ => (remedy, SHORTEST_REST_SECONDS),
-            };
-            tracing::info!(%node, seconds, ?remedy, "a node held up a job");
-            rests.insert(node, Rest { began, seconds, build, remedy });
+            }
         }
         self.rests.lock().clone_from(&rests);
         if rests == before {

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use apiary_bucket::Verb;
 use apiary_bucket::sim::Profile;
-use apiary_swarm::jobs::{AttemptState, Failure, Fault, JobState, TaskId, TaskStatus};
+use apiary_swarm::jobs::{AttemptState, Failure, Fault, JobState, Kind, TaskId, TaskStatus};
 use apiary_swarm::{Build, NodeState};
 
 use crate::swarm::{Sum, Swarm, Twist, secs};
@@ -176,15 +176,38 @@ async fn rounds_and_tallies_that_nobody_can_read_cost_only_time() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_large_swarm_that_is_roused_wakes_while_the_query_is_planned() {
+async fn a_large_swarm_that_is_given_notice_wakes_while_the_query_is_planned() {
     let swarm = Swarm::start(1, Profile::rural(), 300).await;
     let (sum, mut waits) = (Sum::of(300, 0.01), [secs(0.0); 2]);
     for (number, nodes) in [0, 300].into_iter().cycle().take(6).enumerate() {
         swarm.env().sleep(secs(60.0)).await;
-        swarm.node(0).jobs.rouse_swarm(nodes);
+        let mut notice = swarm.node(0).jobs.notice(Some(&number.to_string()));
+        notice.give(nodes);
         swarm.env().sleep(secs(1.5)).await;
-        waits[number % 2] += swarm.run(0, &number.to_string(), sum).await / 3;
+        let posted = swarm.env().now();
+        let job = notice.submit(sum.spec(Kind::Query)).await.unwrap();
+        sum.check(&job.wait().await.unwrap());
+        waits[number % 2] += swarm.env().since(posted) / 3;
     }
     println!("{waits:.1?}");
     assert!(waits[1] + secs(0.5) < waits[0], "{waits:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_notice_that_comes_to_nothing_is_taken_down_unless_another_node_has_made_the_job() {
+    let swarm = swarm(0).await;
+    let give = |id| {
+        let mut notice = swarm.node(1).jobs.notice(Some(id));
+        notice.give(1_000);
+        notice
+    };
+    let (in_vain, second) = (give("nothing"), give("q"));
+    let job = swarm.submit(0, "q", wide(5.0)).await;
+    swarm.env().sleep(secs(1.0)).await;
+    assert_eq!(swarm.open_jobs(), 2);
+    drop((in_vain, second));
+    swarm.env().sleep(secs(1.0)).await;
+    assert_eq!(swarm.open_jobs(), 1);
+    wide(5.0).check(&swarm.wait(&job).await.unwrap());
+    assert_eq!(swarm.attempts("q", LEAF).await.len(), 1);
 }

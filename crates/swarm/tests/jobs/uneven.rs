@@ -32,6 +32,11 @@ const SLICE: Duration = Duration::from_millis(50);
 const ROWS_BYTES: usize = 4_000;
 const RELAYS: usize = 40;
 const EASED_ONE_IN: u32 = 6;
+const EASED_BEGINNING: Duration = Duration::from_millis(160);
+/// From when the asked board knows that it has a scan to when it has a job.
+const TIME_TO_PLAN: Duration = Duration::from_millis(400);
+/// Beside users and upkeep, so many boards in a thousand are so many times slower for one scan.
+const HICCUPS: [(u64, u32); 3] = [(5, 5), (25, 3), (100, 2)];
 const DOOMED_SHED: usize = 3;
 
 #[derive(Clone, Copy)]
@@ -60,6 +65,7 @@ struct Shared {
     tiles_fetched: AtomicU32,
     /// Whether tasks take no time at all.
     is_trivial: AtomicBool,
+    has_hiccups: AtomicBool,
     /// GETs and PUTs, by the kind of their keys.
     requests: Mutex<BTreeMap<String, [u64; 2]>>,
 }
@@ -83,14 +89,14 @@ impl Drop for Queued<'_> {
 }
 
 impl Board {
-    async fn compute(&self, account: &Mutex<Duration>, mut left: Duration) {
+    async fn compute(&self, account: &Mutex<Duration>, mut left: Duration, hiccup: u32) {
         while !left.is_zero() && !self.shared.is_trivial.load(Relaxed) {
             let (place, slice) =
                 ((*account.lock(), self.bucket.env().random_u64()), left.min(SLICE));
             self.queue.change(|queue| queue.insert(place));
             let _queued = Queued(self, place);
             self.queue.until(|queue| (queue.first() == Some(&place)).then_some(())).await;
-            self.bucket.env().sleep(slice * self.slowness.load(Relaxed) / 100).await;
+            self.bucket.env().sleep(slice * hiccup * self.slowness.load(Relaxed) / 100).await;
             *account.lock() += slice;
             *self.shared.work.lock() += slice;
             left -= slice;
@@ -104,13 +110,19 @@ impl Runner for Scanner {
     fn open(&self, plan: Bytes) -> Result<Arc<dyn Plan>, String> {
         let deal = self.0.shared.deals.lock()[add([&plan]) as usize].clone();
         let (for_tasks, for_parts, activity) = Default::default();
-        Ok(Arc::new(Scan { board: self.0.clone(), deal, for_tasks, for_parts, activity }))
+        let (board, mut hiccup) = (self.0.clone(), 1);
+        if board.shared.has_hiccups.load(Relaxed) {
+            let lot = board.bucket.env().random_u64() % 1_000;
+            hiccup = HICCUPS.iter().find(|it| lot < it.0).map_or(1, |it| it.1);
+        }
+        Ok(Arc::new(Scan { board, deal, hiccup, for_tasks, for_parts, activity }))
     }
 }
 
 struct Scan {
     board: Arc<Board>,
     deal: Arc<Deal>,
+    hiccup: u32,
     for_tasks: Mutex<Duration>,
     for_parts: Mutex<Duration>,
     activity: Mutex<Activity>,
@@ -140,12 +152,12 @@ impl Scan {
             (work, &self.board);
         let account =
             if part.is_some() || task.stage > 0 { &self.for_parts } else { &self.for_tasks };
-        board.compute(account, TIME_TO_BEGIN).await;
+        board.compute(account, TIME_TO_BEGIN, self.hiccup).await;
         if task.stage > 0 {
             let objects = inputs[&0].iter().flat_map(|it| &it[8..]).filter(|it| **it == 0);
             try_join_all(objects.map(|_| board.bucket.get_range("data", 0..ROWS_BYTES as u64)))
                 .await?;
-            board.compute(account, TIME_TO_BEGIN).await;
+            board.compute(account, TIME_TO_BEGIN, self.hiccup).await;
             return Ok(result(add(&inputs[&0]), 0));
         }
         let is_wanted =
@@ -159,7 +171,7 @@ impl Scan {
                 bucket.get_range("data", 0..bytes).await?;
                 self.activity.lock().transferred_bytes += bytes;
             }
-            board.compute(account, tile.time).await;
+            board.compute(account, tile.time, self.hiccup).await;
             self.activity.lock().read_bytes += bytes;
             sum += tile.number;
         }
@@ -320,19 +332,23 @@ impl Farm {
         let roster = member.roster();
         let nodes = roster.nodes().iter().map(on_board).chain(present.clone());
         let nodes = BTreeMap::from_iter(nodes.map(|(board, id)| (board, id.as_u64())));
-        let weight = |board: usize| {
-            if eased.contains(&present[&board]) { EASED_ONE_IN } else { 1 }
+        let is_eased = |board: usize| eased.contains(&present[&board]);
+        let time = |board, load| match is_eased(board) {
+            true => (load + EASED_BEGINNING) * EASED_ONE_IN,
+            false => load,
         };
 
-        let (boards, mut loads) =
-            (Vec::from_iter(present.keys().copied()), vec![Duration::ZERO; self.nodes.len()]);
+        let (boards, mut loads) = (
+            Vec::from_iter(present.keys().copied().filter(|&it| !is_eased(it))),
+            vec![Duration::ZERO; self.nodes.len()],
+        );
         let mut readers = vec![None; self.tiles.len()];
         for _pass in 0..4 {
             for (tile, reader) in self.tiles.iter().zip(&mut readers) {
                 reader.inspect(|&board: &usize| loads[board] -= tile.time);
                 let holders =
                     tile.holders.into_iter().flatten().filter(|it| present.contains_key(it));
-                let best = holders.min_by_key(|&it| (loads[it] + tile.time) * weight(it));
+                let best = holders.min_by_key(|&it| time(it, loads[it] + tile.time));
                 let any = boards[tile.number as usize * 7 % boards.len()];
                 loads[*reader.insert(best.unwrap_or(any))] += tile.time;
             }
@@ -347,7 +363,7 @@ impl Farm {
         let node_of = |(board, _): &(usize, Vec<Tile>)| Some(nodes[board]);
         let size = tasks.len().div_ceil(RELAYS);
         let relays = tasks.iter().cycle().skip(env.random_u64() as usize % tasks.len());
-        let relays = relays.filter(|it| weight(it.0) == 1).take(tasks.len().div_ceil(size));
+        let relays = relays.filter(|it| !is_eased(it.0)).take(tasks.len().div_ceil(size));
         let inputs = vec![Input::Grouped { stage: 0, size }];
         let stages = vec![
             Stage { affinities: tasks.iter().map(node_of).collect(), inputs: vec![] },
@@ -368,9 +384,11 @@ impl Farm {
         env.sleep(env.jitter(secs(1.5))).await;
         let boards = std::iter::repeat_with(|| env.random_u64() as usize % self.nodes.len());
         let node = &self.nodes[{ boards }.find(|it| it % self.sites.len() != DOOMED_SHED).unwrap()];
-        let (spec, deal) = self.plan(node).await;
+        let mut notice = node.0.notice(None);
+        notice.give(self.nodes.len());
+        let ((spec, deal), ()) = tokio::join!(self.plan(node), env.sleep(TIME_TO_PLAN));
         let (posted, tiles) = (env.now(), self.tiles.len() as u64);
-        let results = node.0.submit_unnamed(spec).await.unwrap().wait().await.unwrap();
+        let results = notice.submit(spec).await.unwrap().wait().await.unwrap();
         assert_eq!(add(&results[&1]), tiles * (tiles + 1) / 2);
         let mut ends = Vec::from_iter(deal.ends.lock().values().map(|&at| at - posted));
         ends.sort();
@@ -433,6 +451,19 @@ async fn slow_boards_hold_up_only_the_first_scans_that_meet_them() {
     assert!(uneven.wait() < even.wait() * 1.3 && uneven.tail() < even.tail() * 1.5);
     assert!(even.work.max(uneven.work) < 1.1);
     assert!(even.requests.max(uneven.requests) < 32 * farm.nodes.len() as u64);
+}
+
+/// For long enough that the slow boards are tried again.
+#[tokio::test(start_paused = true)]
+async fn the_last_task_ends_soon_after_most_while_some_boards_are_slow_and_others_have_hiccups() {
+    let farm = Farm::start().await;
+    farm.shared.has_hiccups.store(true, Relaxed);
+    farm.slow_down();
+    farm.ask("the first to meet them", 2, 3).await;
+    let later = farm.ask("later", 2, 12).await;
+    farm.store.env().sleep(secs(90.0)).await;
+    let again = farm.ask("minutes later", 2, 12).await;
+    assert!(later.tail().max(again.tail()) < 3.0);
 }
 
 #[tokio::test(start_paused = true)]

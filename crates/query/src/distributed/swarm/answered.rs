@@ -23,8 +23,9 @@ use base64::prelude::BASE64_STANDARD;
 use futures::{StreamExt, stream};
 use serde::{Deserialize, Serialize};
 
+use super::Swarm;
 use super::kept::LongAnswer;
-use super::{Order, Swarm};
+use super::tasks::OpenPlan;
 use crate::request::{Answer, Request};
 
 /// The most that an answer may take as an Arrow stream, to be kept in the slot.
@@ -90,7 +91,7 @@ impl Swarm {
             return Ok(Some(ours));
         }
         let Some(first) = self.earlier(request).await? else { return Ok(Some(ours)) };
-        let is_of_first = Order::decode(&first.plan())?.versions == ours.versions;
+        let is_of_first = OpenPlan::of(&first)?.versions == ours.versions;
         let read_snapshot = if is_of_first { None } else { Some(read_snapshot.await?) };
         let (ours, rows) = copy_if_short(ours).await;
         let versions = ours.versions.clone();

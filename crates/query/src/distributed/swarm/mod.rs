@@ -23,7 +23,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use apiary_bucket::Task;
-use apiary_swarm::jobs::{self, Handle, Input, Jobs, Kind, LastStep, LocalJob, Runner, Spec};
+use apiary_swarm::jobs::{
+    self, Handle, Input, Jobs, Kind, LastStep, LocalJob, Notice, Runner, Spec,
+};
 use apiary_swarm::{Member, Node};
 use apiary_table::{AsOf, TableName, Tables, Version};
 use arrow::datatypes::SchemaRef;
@@ -38,12 +40,12 @@ use tokio::sync::Semaphore;
 pub(crate) use self::answered::ShortAnswer;
 pub(crate) use self::long_query::LongQuery;
 pub use self::quarantine::{Quarantine, run_quarantined};
-use self::staging::Candidate;
+use self::staging::{Candidate, Worth};
 pub(crate) use self::staging::{Explain, IsWorthSpreading, RunLastStep, Stage, TryHere};
 pub(crate) use self::stock::StockCard;
-use self::tables::{PlanWithTables, References};
-use self::tasks::TaskRunner;
-pub(crate) use self::tasks::{OpenJob, ReadActivity, RunTask};
+use self::tables::References;
+pub(crate) use self::tasks::{OpenJob, Prepare, ReadActivity, RunTask};
+use self::tasks::{OpenPlan, TaskRunner};
 use apiary_exec::buffers::Buffers;
 use apiary_exec::error::{Error, ErrorKind, Result};
 use apiary_exec::runtime::rewrites::{Rewrite, Rewrites};
@@ -255,18 +257,20 @@ impl Swarm {
             (catalog.versions(), query.schema(), permit.client().clone());
         let candidate =
             Candidate { query: query.query.clone(), force: self.spreading == Spreading::Always };
+        let mut notice = self.jobs.notice(request.query_id.as_deref());
         let staged = match self.spreading != Spreading::Never && rewrites.allows(Rewrite::Stages) {
             true => {
-                let staged = self.stage(&request.sql, catalog, &candidate, &permit);
+                let notice = (!query.is_explain).then_some(&mut notice);
+                let staged = self.stage(&request.sql, catalog, &candidate, &permit, notice);
                 request.account.time(|profile| &mut profile.plan, staged).await?
             }
             false => None,
         };
-        let stream = match staged {
-            Some(staged) if query.is_explain => {
+        let stream = match staged.map(|staged| (staged, notice)) {
+            Some((staged, _)) if query.is_explain => {
                 permit.call(Explain { query: query.query, staged }).await?.into_rows(client)
             }
-            Some(staged) => {
+            Some((staged, notice)) => {
                 if let Some(first) = permit.call(TryHere(candidate)).await? {
                     let stream =
                         self.follow(request, async { Ok(first.into_rows(client)) }).await?;
@@ -284,10 +288,7 @@ impl Swarm {
                     .into_spec(&request.identity(), catalog.pin_names());
                 let submit = async {
                     before_posting.await?;
-                    Result::Ok(match &request.query_id {
-                        Some(id) => self.jobs.submit(id, spec).await?,
-                        None => self.jobs.submit_unnamed(spec).await?,
-                    })
+                    Result::Ok(notice.submit(spec).await?)
                 };
                 let job = request.account.time(|profile| &mut profile.swarm, submit).await?;
                 return self.answer(job, &client, rewrites).await;
@@ -314,26 +315,31 @@ impl Swarm {
         }
     }
 
-    /// The query cut into stages, unless it is better run here.
+    /// The query cut into stages, unless it is better run here. Meanwhile the swarm is given `notice` of it.
     async fn stage(
         &self,
         sql: &str,
         catalog: &Catalog,
         candidate: &Candidate,
         permit: &Permit,
+        notice: Option<&mut Notice>,
     ) -> Result<Option<StagedPlan>> {
         let homes_of = |worker_set: Vec<Node>| {
             Homes::new(&worker_set, &self.member.roster(), catalog.rows_of_largest())
                 .easing(&self.jobs.eased())
         };
         let is_alone = self.is_alone();
-        if !permit.call(IsWorthSpreading { candidate: candidate.clone(), is_alone }).await? {
+        let worth =
+            permit.call(IsWorthSpreading { candidate: candidate.clone(), is_alone }).await?;
+        if worth == Worth::No {
             return Ok(None);
         }
         // One round trip is little to a query this large, and lets in a node that has just come.
         // The worker set is nearly always as it was, so the plan is made meanwhile.
         let likely = homes_of(self.jobs.last_known_worker_set());
-        self.jobs.rouse_swarm(likely.present.len());
+        if let Some(notice) = notice.filter(|_| worth == Worth::Yes) {
+            notice.give(likely.present.len());
+        }
         let (worker_set, staged) = tokio::join!(
             self.jobs.worker_set(),
             self.stage_among(likely.clone(), sql, candidate, permit)
@@ -369,22 +375,22 @@ impl Swarm {
             rewrites.note_joining();
         }
         let (mut step, account) = (job.last_step(), client.account());
-        let Order { versions, schema, staged, references, .. } = Order::decode(&job.plan())?;
+        let plan = OpenPlan::of(&job)?;
         let outputs = account.time(|profile| &mut profile.swarm, job.unconfirmed_results());
-        let (outputs, snapshots) = tokio::join!(outputs, references.resolve(&self.tables));
+        let (outputs, opened) = tokio::join!(outputs, plan.in_worker());
         let outputs = outputs.map_err(Error::from);
-        let mut errors = outputs.as_ref().err().into_iter().chain(snapshots.as_ref().err());
+        let mut errors = outputs.as_ref().err().into_iter().chain(opened.as_ref().err());
         if let Some(gone) = errors.find(|error| error.kind() == ErrorKind::NotFound) {
             return Err(outlasted_if_gone(gone.clone(), rewrites));
         }
         let outputs = Arc::new(outputs?);
         rewrites.note_last_step();
         let pins = job.keep_for_reading();
-        let schema: SchemaRef = StreamReader::try_new(schema.as_slice(), None)?.schema();
+        let schema: SchemaRef = StreamReader::try_new(plan.schema.as_slice(), None)?.schema();
         let start = async {
-            let plan = PlanWithTables::send(Arc::new(staged), &snapshots?, client).await?;
-            let last_step = RunLastStep { plan, outputs, columns: Columns(schema.clone()) };
             let permit = client.admit_again().await?;
+            let staged = plan.in_worker().await?;
+            let last_step = RunLastStep { staged, outputs, columns: Columns(schema.clone()) };
             let (confirmed, first) = tokio::join!(job.confirm(), permit.call(last_step));
             Ok(confirmed.map(|()| first)??.into_rows(client.clone()))
         };
@@ -396,7 +402,7 @@ impl Swarm {
             }
             step.succeed().await?;
         };
-        Ok(Answer { versions, schema, stream: stream.boxed() })
+        Ok(Answer { versions: plan.versions.clone(), schema, stream: stream.boxed() })
     }
 }
 

@@ -14,7 +14,6 @@ use arrow::array::{ArrayRef, RecordBatch, StringArray};
 use futures::{StreamExt, stream};
 use serde::{Deserialize, Serialize};
 
-use super::tables::PlanWithTables;
 use crate::distributed::planner::{is_worth_spreading_by_forecast, may_end_early, pack_parts_read};
 use crate::distributed::query_spec::snapshots_in;
 use crate::distributed::{Homes, Joins, Spread, StagedPlan, is_worth_spreading};
@@ -37,7 +36,16 @@ impl Candidate {
     }
 }
 
-/// Asks whether a swarm of any size would answer sooner than this node.
+/// Whether a swarm of any size would answer sooner than this node.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Worth {
+    No,
+    /// Unless it ends early when it is [tried here](TryHere).
+    Perhaps,
+    Yes,
+}
+
+/// Asks for a query's [`Worth`].
 #[derive(Serialize, Deserialize)]
 pub(crate) struct IsWorthSpreading {
     pub(super) candidate: Candidate,
@@ -46,15 +54,17 @@ pub(crate) struct IsWorthSpreading {
 }
 
 impl Call for IsWorthSpreading {
-    type Reply = bool;
+    type Reply = Worth;
 
-    async fn run(self, cx: Context) -> Result<bool> {
+    async fn run(self, cx: Context) -> Result<Worth> {
         let (query, spread) = (self.candidate.query.get()?, self.candidate.over(usize::MAX, &cx));
-        let mut is_worthwhile = false;
+        let mut worth = Worth::No;
         let judge = async {
             if let Some(plan) = query.divisible_plan(&*cx.permit()?).await? {
                 let context = query.planning.state.task_ctx();
-                is_worthwhile = match self.is_alone {
+                let at_most =
+                    if may_end_early(&plan, &spread) { Worth::Perhaps } else { Worth::Yes };
+                let is_worthwhile = match self.is_alone {
                     true => is_worth_spreading(&plan, &spread),
                     false => {
                         let forecast = async move {
@@ -63,12 +73,13 @@ impl Call for IsWorthSpreading {
                         cx.run(forecast).await?
                     }
                 };
+                worth = if is_worthwhile { at_most } else { Worth::No };
             }
             // No plan has changed yet, but a failure here is still one of this rewrite.
             Result::Ok(None::<()>)
         };
         cx.rewrites().apply_async(Rewrite::Stages, judge).await?;
-        Ok(is_worthwhile)
+        Ok(worth)
     }
 }
 
@@ -153,7 +164,7 @@ impl Call for Explain {
 /// Makes the answer of a job from the outputs of its tasks.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct RunLastStep {
-    pub(super) plan: PlanWithTables,
+    pub(super) staged: Held<Arc<StagedPlan>>,
     pub(super) outputs: Arc<Results>,
     pub(super) columns: Columns,
 }
@@ -162,7 +173,7 @@ impl Call for RunLastStep {
     type Reply = Piece;
 
     async fn run(self, cx: Context) -> Result<Piece> {
-        let (resources, staged) = (cx.resources(), self.plan.receive()?);
+        let (resources, staged) = (cx.resources(), Arc::clone(&*self.staged.get()?));
         let rows = |permit: &Permit| {
             let (staged, outputs) = (Arc::clone(&staged), Arc::clone(&self.outputs));
             let (bucket, session) = (resources.bucket.giving_way(), resources.session(permit));

@@ -1,6 +1,6 @@
 //! Running the swarm's tasks within this node's memory, and saying who is to blame when one fails.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -161,6 +161,21 @@ impl Call for RunTask {
     }
 }
 
+/// Has the worker make the plan of a job before it is needed.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Prepare(Held<Arc<StagedPlan>>);
+
+impl Call for Prepare {
+    type Reply = ();
+
+    async fn run(self, cx: Context) -> Result<(), Error> {
+        let (resources, staged) = (cx.resources(), Arc::clone(&*self.0.get()?));
+        let permit = resources.runner.admit(Class::Light, cx.account()).await?;
+        let context = resources.session(&permit).task_ctx();
+        permit.run(async move { Ok(staged.prepare(&context).await?) }).await
+    }
+}
+
 /// Asks what the tasks of a job have done so far.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct ReadActivity;
@@ -188,6 +203,8 @@ impl jobs::Runner for TaskRunner {
         let order = Order::decode(&plan).map_err(|error| error.to_string())?;
         Ok(Arc::new(OpenPlan {
             node: self.clone(),
+            versions: order.versions,
+            schema: order.schema,
             staged: Arc::new(order.staged),
             references: order.references,
             is_small: self.worker.node_bytes() < order.takers_memory_bytes,
@@ -200,8 +217,11 @@ impl jobs::Runner for TaskRunner {
     }
 }
 
-struct OpenPlan {
+/// A node's one copy of a job's [`Order`], for its tasks and its last step.
+pub(super) struct OpenPlan {
     node: TaskRunner,
+    pub(super) versions: BTreeMap<String, u64>,
+    pub(super) schema: Vec<u8>,
     staged: Arc<StagedPlan>,
     references: References,
     /// Whether this node has less memory than the one that took the query.
@@ -217,6 +237,10 @@ struct OpenPlan {
 }
 
 impl OpenPlan {
+    pub(super) fn of(job: &jobs::Handle) -> Result<Arc<OpenPlan>, Error> {
+        job.open_plan().ok_or_else(|| Error::new(ErrorKind::Internal, "the job is not a query"))
+    }
+
     /// Runs a task until a worker lives to say how it went, or the task has killed one on its own.
     async fn run_through_deaths(&self, assignment: Assignment) -> Result<Bytes, Fault> {
         let has_joins = self.staged.stages()[assignment.task.stage].has_joins;
@@ -242,7 +266,7 @@ impl OpenPlan {
     }
 
     /// The plan, as the present worker has it.
-    async fn in_worker(&self) -> Result<Held<Arc<StagedPlan>>, Error> {
+    pub(super) async fn in_worker(&self) -> Result<Held<Arc<StagedPlan>>, Error> {
         let mut in_worker = self.in_worker.lock().await;
         Ok(match in_worker.clone() {
             Some(staged) if self.client.can_use(&staged).await => staged,
@@ -312,6 +336,16 @@ impl Plan for OpenPlan {
         let outcome =
             quarantine::send(&*self.node.quarantine, &self.staged, &snapshots, &assignment).await;
         outcome.map_err(|fault| self.for_this_node(fault))
+    }
+
+    async fn prepare(&self) {
+        if let Ok(staged) = self.in_worker().await {
+            self.client.call(Prepare(staged)).await.ok();
+        }
+    }
+
+    fn is_eased(&self, node: u64) -> bool {
+        self.staged.sizes.homes.iter().any(|home| home.node == node && home.is_eased)
     }
 
     fn cached_bytes(&self, task: TaskId) -> u64 {
