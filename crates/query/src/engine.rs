@@ -541,7 +541,13 @@ impl Engine {
     /// Whether the id of `request` has been a query's that became a job, or lasted. One read thus tells that most have
     /// left nothing to look for. If the store has lost that record, a job is still found before any row leaves.
     async fn is_id_taken(&self, request: &Request) -> Result<bool> {
-        self.swarm.iter().for_each(|swarm| swarm.jobs.anticipate());
+        if let Some(swarm) = &self.swarm {
+            swarm.jobs.anticipate();
+            // The node's own queries, such as those of alerts, bring their snapshots.
+            if request.snapshots.is_empty() {
+                swarm.jobs.note_question();
+            }
+        }
         let Some(id) = &request.query_id else { return Ok(false) };
         Ok(self.tables.check_id_for_query(id).await?)
     }

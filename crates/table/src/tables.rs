@@ -607,6 +607,10 @@ impl Tables {
         self.0.common.memory.get().map_or(usize::MAX, |memory| memory.limit_bytes())
     }
 
+    pub(crate) fn open_tables(&self) -> Vec<Arc<Table>> {
+        self.0.known.lock().open.values().cloned().collect()
+    }
+
     pub(crate) fn table(&self, name: &TableName) -> Arc<Table> {
         let Shared { member, common, known, .. } = &*self.0;
         let mut known = known.lock();

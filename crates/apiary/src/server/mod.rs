@@ -18,6 +18,7 @@ mod host;
 mod http;
 mod ingest;
 mod loaded;
+mod manifests;
 mod memory;
 mod metrics;
 mod mount;
@@ -253,6 +254,8 @@ async fn live(options: &Options, build: Build) -> Result<Ending> {
     let notes = (options.cache_dir.as_ref().zip(spill_dir.as_ref()))
         .map(|(dir, spill)| acknowledged::Notes::new(dir, spill.cache_id, node.tables.clone()));
     let mut verifying = notes.clone().map(|notes| env.spawn(notes.verify()));
+    let _keeping_manifests = (options.cache_dir.as_ref().zip(spill_dir.as_ref()))
+        .map(|(dir, spill)| manifests::keep(dir, spill.cache_id, node.tables.clone()));
     let _noting = notes.map(acknowledged::Notes::keep);
     let is_ready =
         async { tokio::join!(node.member.joined(), OptionFuture::from(verifying.as_mut())) };

@@ -109,6 +109,7 @@ pub(crate) const KINDS: &[Kind] = &[
     kind("hints/_swarm/silent-<i>", "hints/_swarm/silent-0", Planted("{}"), CostsOnlyTime),
     kind("hints/_swarm/unsettled/<hash>", "hints/_swarm/unsettled/aa", Planted("{}"), CostsOnlyTime),
     kind("hints/_swarm/laggards", "hints/_swarm/laggards", Planted("{}"), CostsOnlyTime),
+    kind("hints/_swarm/asked", "hints/_swarm/asked", Planted("{}"), CostsOnlyTime),
     kind("jobs/KEY/job", "jobs/*/job", Last, IsAnErrorUnlessLost),
     kind("jobs/KEY/job.copy", "jobs/*/job.copy", All, CostsOnlyTime),
     kind("jobs/KEY/NONCE/tasks/STAGE.INDEX/SLOT", "jobs/*/tasks/*", Last, IsAnErrorUnlessLost),

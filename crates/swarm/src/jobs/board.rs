@@ -15,12 +15,13 @@ use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 
 use super::Error;
+use super::dormancy::{self, Dormancy};
 use super::keys::{self, JobKey};
 use super::participant_set::{self, ParticipantSet};
 use super::polling::{self, Changes};
 use super::task_permits::CROWD;
 use super::worker::back_off;
-use crate::Member;
+use crate::{Member, Roster};
 
 /// More jobs than this are refused, which bounds what a node keeps in mind.
 pub(super) const MOST_POSTINGS: usize = 64;
@@ -113,6 +114,7 @@ pub(super) struct Board {
     member: Member,
     chain: Chain<Arc<Postings>>,
     known: Watched<Known>,
+    dormancy: Dormancy,
     /// Edits that no entry has carried yet. Whoever holds `writing` carries them all.
     pending: parking_lot::Mutex<Vec<Edit>>,
     writing: tokio::sync::Mutex<()>,
@@ -149,6 +151,7 @@ impl Board {
     pub(super) fn new(member: Member) -> Board {
         Board {
             chain: chain(member.bucket()),
+            dormancy: Dormancy::new(member.bucket().clone()),
             member,
             known: Watched::default(),
             pending: Default::default(),
@@ -198,11 +201,37 @@ impl Board {
     }
 
     /// Roughly the longest that any node in `participant_set` now waits between polls.
-    pub(super) fn poll_interval(&self, participant_set: ParticipantSet) -> Duration {
+    fn poll_interval(&self, participant_set: ParticipantSet) -> Duration {
         let roster = self.member.roster();
         self.known.read(|Known { changes, postings, .. }| {
             changes.interval(participant_set, &roster, !postings.is_empty(), self.env().now())
         })
+    }
+
+    /// How long all of `participant_set` may take to see a change.
+    pub(super) fn waking(&self, participant_set: ParticipantSet) -> Duration {
+        let if_dormant = self.is_hinted().then(|| self.dormancy.time_to_wake());
+        self.poll_interval(participant_set).max(if_dormant.unwrap_or_default())
+    }
+
+    /// Whether a question would call for [`Board::keep_swarm_awake`].
+    pub(super) fn may_fall_dormant(&self) -> bool {
+        self.dormancy.is_due() && self.is_hinted()
+    }
+
+    /// Keeps the swarm from being [dormant](dormancy). The sign to wake is an entry that changes nothing.
+    pub(super) async fn keep_swarm_awake(&self) -> Result<()> {
+        if !self.dormancy.renew().await? {
+            return Ok(());
+        }
+        let _writing = self.writing.lock().await;
+        self.refresh().await?;
+        let (next, postings) = self.known.read(|known| (known.next, known.postings.clone()));
+        match self.chain.claim(next, &postings).await? {
+            Claim::Won => self.learn(next, postings),
+            Claim::Lost(theirs) => self.learn(next, theirs),
+        }
+        Ok(())
     }
 
     /// The narrowest participant set whose jobs concern this node.
@@ -238,12 +267,22 @@ impl Board {
         last.is_some_and(|at| self.env().since(at) < polling::ASLEEP_AFTER)
     }
 
-    /// Unless this node is needed sooner, waits until one of its rare looks finds that the board has changed.
-    async fn sleep_off_call(&self) {
+    /// If this node is off call, or the swarm is dormant, waits until it is needed or one of its rare looks finds that the
+    /// board has changed.
+    async fn sleep_deeply(&self, started: Moment) {
         let env = self.env();
+        let is_off_call = |roster: &Roster| roster.is_off_call(self.member.lease().node());
+        let is_dormant = env.since(started) > dormancy::AWAKE_FOR
+            && !is_off_call(&self.member.roster())
+            && self.is_one_of_many_asleep()
+            && self.dormancy.holds(self.known.read(|known| known.next)).await == Ok(true);
         let changed = async {
             loop {
-                env.sleep(env.jitter(polling::off_call(&self.member.roster()))).await;
+                let pause = match is_dormant {
+                    true => dormancy::INTERVAL.mul_f64(0.9 + env.random_fraction() / 20.0),
+                    false => env.jitter(polling::off_call(&self.member.roster())),
+                };
+                env.sleep(pause).await;
                 // One GET, where a refresh after so long takes two.
                 let next = self.known.read(|known| known.next);
                 let floors = self.member.floors().recent().await;
@@ -259,7 +298,7 @@ impl Board {
         };
         tokio::select! {
             biased;
-            () = self.member.until_roster(|roster| !roster.is_off_call(self.member.lease().node())) => {}
+            () = self.member.until_roster(|roster| !is_off_call(roster)), if !is_dormant => {}
             () = self.known.until(|known| self.is_roused(known).then_some(())) => {}
             () = changed => {}
         }
@@ -293,7 +332,7 @@ impl Board {
                 () = self.known.until(|known| (known.next != seen).then_some(())) => {}
                 () = env.sleep_until(sent + interval) => {}
             }
-            self.sleep_off_call().await;
+            self.sleep_deeply(started).await;
         }
     }
 

@@ -3,6 +3,7 @@
 //! ```text
 //! board/SLOT                              which jobs are open
 //! hints/_swarm/laggards                   which nodes are resting
+//! hints/_swarm/asked                      when a large swarm was last asked a question
 //! jobs/KEY/job                            the job; KEY is a hash of its build and its id
 //! jobs/KEY/job.copy                       the same again, if a client knows its id
 //! jobs/KEY/NONCE/end                      how its tasks ended
@@ -40,6 +41,9 @@ use crate::{Build, NodeId};
 
 /// Overwritten by whoever finds a node lagging.
 pub(super) const LAGGARDS: &str = "hints/_swarm/laggards";
+
+/// Overwritten every few minutes while questions are asked.
+pub(super) const ASKED: &str = "hints/_swarm/asked";
 
 /// A recent slot of that chain.
 pub(super) const BOARD_HINT: &str = "hints/_swarm/board";

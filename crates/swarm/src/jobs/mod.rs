@@ -34,6 +34,7 @@ mod assignment;
 mod attempt;
 mod board;
 mod budget;
+mod dormancy;
 mod driver;
 pub(crate) mod garbage;
 mod helpers;
@@ -342,6 +343,14 @@ impl Jobs {
         }
     }
 
+    /// Says that somebody has asked this node a question, of any kind. The swarm then stays ready for jobs.
+    pub fn note_question(&self) {
+        if self.worker.board.may_fall_dormant() {
+            let worker = self.worker.clone();
+            self.worker.detach(async move { worker.board.keep_swarm_awake().await });
+        }
+    }
+
     /// Hands a job to the swarm, or joins the one that got this id first. While the swarm is
     /// behind, a new query is refused before anything is written.
     pub async fn submit(&self, id: &str, spec: Spec) -> Result<Handle, Error> {
@@ -375,7 +384,7 @@ impl Jobs {
             roster.node(member.lease().node()).filter(|node| !on_call.holds(node)).cloned(),
         );
         let asleep_for = told.map(|(_, heard_by)| heard_by - env.now()).unwrap_or_default();
-        let waking = worker.board.poll_interval(participant_set).max(asleep_for);
+        let waking = worker.board.waking(participant_set).max(asleep_for);
         let ours = move || {
             Job::new(&id, spec, nonce, &member, (&worker_set, participant_set), waking, born)
         };
@@ -501,8 +510,16 @@ impl Jobs {
         };
         let Some(view) = view else { return Ok(None) };
         if cancel && Progress::read(&view).await?.state == JobState::Running {
-            self.worker.board.refresh().await?;
-            self.worker.end(&view.job, Outcome::Cancelled).await?;
+            let (job, bucket) = (&view.job, self.worker.bucket());
+            // The last task may end meanwhile, so the cancel must first win the slot that the answer needs.
+            let slot = job.key().last_step(job.nonce);
+            let (outcome, refreshed) = futures::join!(
+                Outcome::Cancelled.write(bucket, &slot),
+                self.worker.board.refresh()
+            );
+            if refreshed.and(outcome)? == Outcome::Cancelled {
+                self.worker.end(job, Outcome::Cancelled).await?;
+            }
         }
         let progress = Progress::read(&view).await?;
         if progress.state != JobState::Succeeded {
@@ -768,7 +785,10 @@ impl Handle {
             let (job, bucket) = (&view.job, worker.bucket());
             let (outcome, last, successor) =
                 futures::join!(job.outcome(bucket), job.last_outcome(bucket), successor);
-            if [outcome?, last?].contains(&Some(Outcome::Cancelled)) {
+            let (outcome, last) = (outcome?, last?);
+            // A cancel that came just too late for a failure has had no effect.
+            let last = last.filter(|_| !matches!(outcome, Some(Outcome::Failed(_))));
+            if [outcome, last].contains(&Some(Outcome::Cancelled)) {
                 return Err(Error::Cancelled);
             }
             next = successor?;

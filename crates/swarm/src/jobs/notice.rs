@@ -48,8 +48,7 @@ impl Notice {
         let worker = self.jobs.worker.clone();
         if nodes > participant_set::SMALLEST && !worker.board.is_behind() {
             let on_call = ParticipantSet::on_call(&worker.member.roster(), worker.member.build());
-            self.given_to =
-                Some((on_call, worker.env().now() + worker.board.poll_interval(on_call)));
+            self.given_to = Some((on_call, worker.env().now() + worker.board.waking(on_call)));
             let edit = Edit::Post(self.key(), on_call);
             self.jobs.worker.detach(async move { worker.board.edit(edit).await });
         }

@@ -94,9 +94,20 @@ pub(super) async fn run(
     let missing = &Watched::new(BTreeSet::from_iter(asked));
     let results = deal.parts().map(|part| async move {
         let in_the_end = async {
-            until_worth_fetching(view, name, deal, part.number).await;
+            let patience = patience_if_small(view, deal, part.number);
+            match patience {
+                Some(patience) => view.bucket.env().sleep(patience).await,
+                None => until_worth_fetching(view, name, deal, part.number).await,
+            }
             let _turn = fetching.acquire().await;
-            view.plan.run(Assignment::new(view, task, Some(part), inputs.clone())).await
+            if patience.is_some()
+                && part.node.is_some()
+                && let Some(result) = read(view, task, part.number).await
+            {
+                return Ok(result);
+            }
+            let assignment = Assignment::new(view, task, Some(part), inputs.clone());
+            view.plan.run(Assignment { is_urgent: patience.is_some(), ..assignment }).await
         };
         let is_asked = deal.maker(part.number).is_some();
         let outcome = tokio::select! {
@@ -112,6 +123,20 @@ pub(super) async fn run(
 
 fn is_cheap(view: &View, task: TaskId, parts: u32) -> bool {
     time_to_fetch(view, task, false) / parts <= TIMINGS.cheap_fetch
+}
+
+/// If the part of this `number` is small and only its holder has been asked, when to fetch it at full speed. A slow holder is
+/// asked by every late task near it, and would take as long as those themselves.
+fn patience_if_small(view: &View, deal: &Deal, number: usize) -> Option<Duration> {
+    let (small, usual, if_eased) = TIMINGS.small_part;
+    let is_small = time_to_fetch(view, deal.task, false) / deal.holders.len() as u32 <= small;
+    if !is_small || deal.beside.contains_key(&number) || deal.instead.contains_key(&number) {
+        return None;
+    }
+    let for_holder = |holder| {
+        view.bucket.round_trip() * 3 + if view.plan.is_eased(holder) { if_eased } else { usual }
+    };
+    Some(deal.holders[number].map_or(Duration::ZERO, for_holder))
 }
 
 /// Leaves the part of this `number` to the nodes that `deal` names, and to the others who are running its task.
@@ -145,12 +170,16 @@ async fn result_of(
     number: usize,
     missing: &Watched<BTreeSet<usize>>,
 ) -> Bytes {
-    let (env, key) = (view.bucket.env(), view.job.key().part(view.job.nonce, task, number));
+    let env = view.bucket.env();
     let (asked, (shortest, longest)) = (env.now(), TIMINGS.poll_part_every);
     let (mut sent, mut count) = (asked, missing.read(BTreeSet::len));
     loop {
         let is_first = missing.read(|missing| missing.first() == Some(&number));
-        let pause = if is_first { (env.since(asked) / 10).max(shortest) } else { longest };
+        let pause = if is_first {
+            (env.since(asked) / 10).max(shortest)
+        } else {
+            (env.since(asked) / 2).clamp(shortest * 3, longest)
+        };
         let left = sent + pause.min(longest * 2).max(view.bucket.slow_poll()) - env.now();
         if env.timeout(left, missing.until(|it| (it.len() != count).then_some(()))).await.is_some()
         {
@@ -158,10 +187,15 @@ async fn result_of(
             env.sleep_until(sent + shortest).await;
         }
         (sent, count) = (env.now(), missing.read(BTreeSet::len));
-        if let Ok(Some(Output { result, .. })) = view.bucket.get_hint(&key).await {
+        if let Some(result) = read(view, task, number).await {
             return result;
         }
     }
+}
+
+async fn read(view: &View, task: TaskId, number: usize) -> Option<Bytes> {
+    let key = view.job.key().part(view.job.nonce, task, number);
+    Some(view.bucket.get_hint::<Output>(&key).await.ok()??.result)
 }
 
 /// One node's work on the parts of others' tasks.
@@ -186,10 +220,12 @@ impl<'a> PartMaker<'a> {
         };
         let parts = deal.parts().filter(is_ours).map(|part| self.make(deal, part));
         let parts = Vec::from_iter(parts);
-        if !parts.is_empty() {
-            // Many a task ends while its round is on the way.
-            let _ =
-                tokio::join!(biased; self.view.look(deal.task, Interest::Ending), join_all(parts));
+        // Most tasks end while their round is on the way.
+        let has_ended = async || {
+            self.view.look(deal.task, Interest::Ending).await.is_ok_and(|it| it.ending.is_some())
+        };
+        if !parts.is_empty() && !has_ended().await {
+            join_all(parts).await;
         }
     }
 

@@ -5,7 +5,6 @@
 //! task against every node.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
@@ -31,8 +30,8 @@ impl Placement {
         let place = |(number, stage): (usize, &Stage)| {
             let share = stage.affinities.len().div_ceil(worker_set.len());
             let mut load = vec![0; worker_set.len()];
-            // How often each node stands by for each other. Those who relieve one should all be different.
-            let mut pairings = BTreeMap::<(usize, usize), usize>::new();
+            // Who stands by for each node. Those who relieve one should all be different.
+            let mut pairings = vec![Vec::new(); worker_set.len()];
             let line = |(index, affinity): (usize, &Option<u64>)| {
                 let key = affinity.unwrap_or_else(|| hash(nonce, TaskId { stage: number, index }));
                 let score = |&member: &usize| Reverse(mix(key ^ worker_set[member].as_u64()));
@@ -49,13 +48,14 @@ impl Placement {
                 load[line[0]] += 1;
                 for _ in 1..NAMED {
                     let others = (0..worker_set.len()).filter(|member| !line.contains(member));
-                    let paired = |&other: &usize| pairings.get(&(line[0], other)).copied();
+                    let paired =
+                        |other| pairings[line[0]].iter().filter(|it| **it == other).count();
                     // A site's nodes fail together, and a stand-by has rows to fetch over its link.
                     let is_near = |&other: &usize| line.iter().all(|&it| sites[it] == sites[other]);
-                    line.extend(others.min_by_key(|it| (is_near(it), paired(it), score(it))));
+                    line.extend(others.min_by_key(|it| (is_near(it), paired(*it), score(it))));
                 }
                 if let [owner, next, ..] = line[..] {
-                    *pairings.entry((owner, next)).or_default() += 1;
+                    pairings[owner].push(next);
                 }
                 line
             };

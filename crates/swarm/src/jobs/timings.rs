@@ -5,6 +5,8 @@ use std::time::Duration;
 pub(super) struct Timings {
     /// Once this part of a stage has ended, the rest get this many times as long again.
     pub(super) marks: [(f64, f64); 2],
+    /// A task is dealt this long before it is late: word of it is that old, and its round has to get to its holders.
+    pub(super) lead: Duration,
     /// A site of so many tasks is late as a whole if half of the stage has ended, and it lags by this factor.
     pub(super) fewest_tasks_of_site: usize,
     pub(super) site_lags_by: usize,
@@ -44,12 +46,16 @@ pub(super) struct Timings {
     pub(super) poll_part_every: (Duration, Duration),
     /// About how long it takes to ask for a part and get it.
     pub(super) time_to_ask: Duration,
+    /// A part that can be fetched in this long is small. It is left to its holder for the second time, or if that is
+    /// known to be slow the third, and three round trips.
+    pub(super) small_part: (Duration, Duration, Duration),
     /// What can be fetched in this long costs the link too little to wait for those who have it.
     pub(super) cheap_fetch: Duration,
 }
 
 pub(super) const TIMINGS: Timings = Timings {
     marks: [(0.75, 0.3), (0.5, 1.2)],
+    lead: Duration::from_millis(1_300),
     fewest_tasks_of_site: 12,
     site_lags_by: 5,
     least_age: Duration::from_millis(1_500),
@@ -71,6 +77,7 @@ pub(super) const TIMINGS: Timings = Timings {
     time_per_deputy: Duration::from_millis(250),
     poll_part_every: (Duration::from_millis(150), Duration::from_secs(1)),
     time_to_ask: Duration::from_secs(2),
+    small_part: (Duration::from_secs(1), Duration::from_millis(600), Duration::ZERO),
     cheap_fetch: Duration::from_millis(500),
 };
 

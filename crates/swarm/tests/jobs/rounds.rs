@@ -1,6 +1,7 @@
 //! Jobs with a wide stage, whose tasks the job itself claims, and which nobody but the driver looks after.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
 use apiary_bucket::Verb;
 use apiary_bucket::sim::Profile;
@@ -210,4 +211,34 @@ async fn a_notice_that_comes_to_nothing_is_taken_down_unless_another_node_has_ma
     assert_eq!(swarm.open_jobs(), 1);
     wide(5.0).check(&swarm.wait(&job).await.unwrap());
     assert_eq!(swarm.attempts("q", LEAF).await.len(), 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_large_swarm_polls_a_quarter_as_often_once_nobody_asks_and_any_question_ends_that() {
+    let swarm = Swarm::start(1, Profile::rural(), 140).await;
+    let (env, sum, polls) = (swarm.env(), Sum::of(140, 0.01), Arc::new(AtomicU32::new(0)));
+    for node in swarm.alive() {
+        let polls = polls.clone();
+        swarm.node(node).link.stall_before(move |_, key| {
+            polls.fetch_add(key.starts_with("board/").into(), Relaxed);
+            false
+        });
+    }
+    let polls_a_minute_after = async |seconds| {
+        env.sleep(secs(seconds)).await;
+        polls.store(0, Relaxed);
+        env.sleep(secs(60.0)).await;
+        polls.load(Relaxed) / 140
+    };
+    assert!(polls_a_minute_after(1_200.0).await <= 7);
+    swarm.node(0).jobs.note_question();
+    env.sleep(secs(0.5)).await;
+    assert!(swarm.run(0, "the first", sum).await < secs(15.0));
+    assert_eq!(swarm.node(1).jobs.worker_set().await.unwrap().len(), 140);
+    assert!(polls_a_minute_after(840.0).await >= 23);
+    assert!(polls_a_minute_after(300.0).await <= 7);
+
+    swarm.node(2).jobs.note_question();
+    env.sleep(secs(12.0)).await;
+    assert!(swarm.run(3, "after a light one", sum).await < secs(5.0));
 }

@@ -216,6 +216,29 @@ async fn a_job_is_cancelled_from_any_node_and_stays_so() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_cancel_that_crosses_the_answer_counts_for_everybody_or_for_nobody() {
+    let mut outcomes = BTreeSet::new();
+    for seed in 0..60 {
+        let swarm = Swarm::start(seed, Profile::rural(), 3).await;
+        let job = swarm.submit(0, "q", Sum::of(1, 1.0)).await;
+        let answer = async {
+            let step = job.last_step();
+            job.wait().await?;
+            step.succeed().await
+        };
+        let cancel = async {
+            swarm.env().sleep(secs(seed as f64 / 30.0)).await;
+            swarm.node(1).jobs.cancel("q").await.unwrap().unwrap().state == JobState::Cancelled
+        };
+        let (answer, is_cancelled) = tokio::join!(answer, cancel);
+        let second = swarm.join(2, "q").await;
+        assert_eq!([answer.is_err(), second.is_err()], [is_cancelled; 2], "seed {seed}");
+        outcomes.insert(is_cancelled);
+    }
+    assert_eq!(outcomes.len(), 2);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_cancel_just_after_a_refusal_counts_if_another_client_still_waits() {
     for (still_waits, state) in [(false, JobState::Failed), (true, JobState::Cancelled)] {
         let swarm = Swarm::start(1, Profile::near(), 3).await;

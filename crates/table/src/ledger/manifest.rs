@@ -53,7 +53,7 @@ impl fmt::Display for ManifestId {
 /// Some hundreds of a table's files, which a query can pass over together.
 pub struct Manifest {
     pub(crate) id: ManifestId,
-    table: TableName,
+    pub(super) table: TableName,
     extent: Extent,
     entries: OnceLock<Arc<Entries>>,
     files: OnceLock<Vec<Arc<DataFile>>>,

@@ -16,6 +16,7 @@ mod entry;
 mod files;
 mod header_page;
 mod history;
+mod kept_manifests;
 mod losses;
 mod manifest;
 pub(crate) mod manifest_list;

@@ -274,6 +274,32 @@ async fn a_reference_is_small_and_resolves_even_without_its_manifests() -> Resul
     Ok(())
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_node_that_is_offered_the_manifests_it_had_fetches_only_those_that_are_damaged()
+-> Result<()> {
+    let (store, writer, reader) = farm("1 day").await;
+    write(&writer, 0..200).await?;
+    let snapshot = writer.tables.snapshot(&readings()).await?;
+    let reference = writer.tables.refer_to(&snapshot).await?;
+    reader.tables.resolve(&reference).await?;
+    let mut has_fetched = Vec::new();
+    for cut in [0, 1] {
+        let restarted = Node::start(&store);
+        for manifest in reader.tables.loaded_manifests() {
+            restarted.tables.offer_manifest(&manifest.name(), &manifest.to_bytes()[cut..]);
+        }
+        let (seen, fetches) = std::sync::mpsc::channel();
+        restarted.link.stall_before(move |_, key| {
+            seen.send(key.starts_with(MANIFESTS)).ok();
+            false
+        });
+        assert_eq!(keys(&restarted.tables.resolve(&reference).await?), keys(&snapshot));
+        has_fetched.push(fetches.try_iter().any(|is_manifest| is_manifest));
+    }
+    assert_eq!(has_fetched, [false, true]);
+    Ok(())
+}
+
 /// A table whose every manifest is old, written by a node that has gone quiet.
 async fn old_table() -> Result<(SimStore, Node)> {
     let (store, _, witness) = farm("1 day").await;

@@ -23,6 +23,8 @@ const SWEEP: usize = 64;
 /// The client's node reads all the missing tasks each time once they are this few, which saves the
 /// answer a round trip.
 const LAST_FEW: usize = 16;
+/// Hundreds of nodes wait for the very last tasks of a wide stage, so those are polled this many times as often.
+const LAST_HASTE: u32 = 3;
 
 /// Inputs are not polled for this long on behalf of a stage that is not expected to run.
 const UNEXPECTED_LEFT_FOR: Duration = Duration::from_millis(1_500);
@@ -287,7 +289,7 @@ impl View {
         let pause = |looks: usize| {
             let waited = env.since(started);
             let pause = (TIMINGS.pause_per_look * looks as u32).min(waited / TIMINGS.looks_per_age);
-            pause.max(Pace::Eager.pause(waited, 0)).max(self.bucket.slow_poll())
+            pause.max(Pace::Eager.pause(waited, 0) / LAST_HASTE).max(self.bucket.slow_poll())
         };
         for sample in tasks.chunks(SAMPLE).cycle() {
             let sent = env.now();
@@ -327,7 +329,8 @@ impl View {
                 let tasks = round.map(|index| TaskId { stage, index });
                 tasks.filter(|&task| known.result(task).is_none()).take(SWEEP).collect()
             });
-            if pace == Pace::Lazy || missing.len() > LAST_FEW || !self.has_client() {
+            let is_all = pace == Pace::Eager && missing.len() <= LAST_FEW && self.has_client();
+            if !is_all {
                 missing.truncate(batch);
             }
             next = missing.last().map_or(next, |task| task.index + 1);
@@ -340,7 +343,14 @@ impl View {
                 batch = SWEEP;
             } else {
                 batch = SAMPLE;
-                let pause = pace.pause(env.since(started), self.waiters(stage) * SAMPLE);
+                let mut pause = pace.pause(env.since(started), self.waiters(stage) * SAMPLE);
+                if self.job.is_wide(stage)
+                    && self.judges(stage, pace)
+                    && missing.len() <= LAST_FEW / 4
+                    && is_all
+                {
+                    pause /= LAST_HASTE;
+                }
                 env.sleep_until(sent + pause.max(self.bucket.slow_poll())).await;
             }
         }
