@@ -230,15 +230,18 @@ async fn a_large_swarm_polls_a_quarter_as_often_once_nobody_asks_and_any_questio
         env.sleep(secs(60.0)).await;
         polls.load(Relaxed) / 140
     };
+    let usual = swarm.run(3, "after a lull", sum).await;
     assert!(polls_a_minute_after(1_200.0).await <= 7);
     swarm.node(0).jobs.note_question();
     env.sleep(secs(0.5)).await;
-    assert!(swarm.run(0, "the first", sum).await < secs(15.0));
+    let first = swarm.run(0, "the first", sum).await;
     assert_eq!(swarm.node(1).jobs.worker_set().await.unwrap().len(), 140);
     assert!(polls_a_minute_after(840.0).await >= 23);
     assert!(polls_a_minute_after(300.0).await <= 7);
 
     swarm.node(2).jobs.note_question();
     env.sleep(secs(12.0)).await;
-    assert!(swarm.run(3, "after a light one", sum).await < secs(5.0));
+    let second = swarm.run(3, "after a light one", sum).await;
+    println!("{usual:.1?} after a lull, {first:.1?} if dormant, {second:.1?} once woken");
+    assert!(first < usual + secs(10.0) && second < usual + secs(1.5));
 }

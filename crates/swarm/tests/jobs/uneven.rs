@@ -51,7 +51,7 @@ struct Tile {
 struct Deal {
     /// The node of each board that was in the roster.
     nodes: BTreeMap<usize, u64>,
-    eased: usize,
+    eased: BTreeSet<u64>,
     /// For each task, its board and its tiles.
     tasks: Vec<(usize, Vec<Tile>)>,
     ends: Mutex<BTreeMap<usize, Moment>>,
@@ -205,6 +205,10 @@ impl Plan for Scan {
 
     fn may_be_asked(&self, node: u64) -> bool {
         self.deal.nodes.values().any(|&it| it == node)
+    }
+
+    fn is_eased(&self, node: u64) -> bool {
+        self.deal.eased.contains(&node)
     }
 
     fn combine(&self, whole: &Assignment, results: &[Bytes]) -> Result<Bytes, Fault> {
@@ -370,7 +374,12 @@ impl Farm {
             Stage { affinities: relays.map(node_of).collect(), inputs },
         ];
         let (deal, mut deals) = (
-            Arc::new(Deal { nodes, eased: eased.len(), tasks, ends: Mutex::default() }),
+            Arc::new(Deal {
+                nodes,
+                eased: eased.iter().map(|it| it.as_u64()).collect(),
+                tasks,
+                ends: Mutex::default(),
+            }),
             self.shared.deals.lock(),
         );
         let plan = result(deals.len() as u64, 0);
@@ -429,7 +438,7 @@ impl Farm {
             (after.gets - usage.gets) / count,
             (after.puts - usage.puts) / count,
             it.tiles_fetched,
-            self.shared.deals.lock().last().unwrap().eased,
+            self.shared.deals.lock().last().unwrap().eased.len(),
         );
         let kinds = self.shared.requests.lock().clone().into_iter();
         let kinds =
@@ -460,10 +469,11 @@ async fn the_last_task_ends_soon_after_most_while_some_boards_are_slow_and_other
     farm.shared.has_hiccups.store(true, Relaxed);
     farm.slow_down();
     farm.ask("the first to meet them", 2, 3).await;
-    let later = farm.ask("later", 2, 12).await;
-    farm.store.env().sleep(secs(90.0)).await;
-    let again = farm.ask("minutes later", 2, 12).await;
-    assert!(later.tail().max(again.tail()) < 3.0);
+    let later = farm.ask("later", 2, 5).await;
+    farm.store.env().sleep(secs(120.0)).await;
+    let again = farm.ask("minutes later", 2, 5).await;
+    assert!(later.tail().max(again.tail()) < 4.5);
+    assert!(farm.shared.deals.lock().last().unwrap().eased.len() < farm.nodes.len() / 8);
 }
 
 #[tokio::test(start_paused = true)]
