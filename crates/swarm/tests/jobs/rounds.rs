@@ -1,10 +1,11 @@
 //! Jobs with a wide stage, whose tasks the job itself claims, and which nobody but the driver looks after.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
 use apiary_bucket::Verb;
 use apiary_bucket::sim::Profile;
-use apiary_swarm::jobs::{AttemptState, Failure, Fault, JobState, TaskId, TaskStatus};
+use apiary_swarm::jobs::{AttemptState, Failure, Fault, JobState, Kind, TaskId, TaskStatus};
 use apiary_swarm::{Build, NodeState};
 
 use crate::swarm::{Sum, Swarm, Twist, secs};
@@ -176,15 +177,71 @@ async fn rounds_and_tallies_that_nobody_can_read_cost_only_time() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_large_swarm_that_is_roused_wakes_while_the_query_is_planned() {
+async fn a_large_swarm_that_is_given_notice_wakes_while_the_query_is_planned() {
     let swarm = Swarm::start(1, Profile::rural(), 300).await;
     let (sum, mut waits) = (Sum::of(300, 0.01), [secs(0.0); 2]);
     for (number, nodes) in [0, 300].into_iter().cycle().take(6).enumerate() {
         swarm.env().sleep(secs(60.0)).await;
-        swarm.node(0).jobs.rouse_swarm(nodes);
+        let mut notice = swarm.node(0).jobs.notice(Some(&number.to_string()));
+        notice.give(nodes);
         swarm.env().sleep(secs(1.5)).await;
-        waits[number % 2] += swarm.run(0, &number.to_string(), sum).await / 3;
+        let posted = swarm.env().now();
+        let job = notice.submit(sum.spec(Kind::Query)).await.unwrap();
+        sum.check(&job.wait().await.unwrap());
+        waits[number % 2] += swarm.env().since(posted) / 3;
     }
     println!("{waits:.1?}");
     assert!(waits[1] + secs(0.5) < waits[0], "{waits:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_notice_that_comes_to_nothing_is_taken_down_unless_another_node_has_made_the_job() {
+    let swarm = swarm(0).await;
+    let give = |id| {
+        let mut notice = swarm.node(1).jobs.notice(Some(id));
+        notice.give(1_000);
+        notice
+    };
+    let (in_vain, second) = (give("nothing"), give("q"));
+    let job = swarm.submit(0, "q", wide(5.0)).await;
+    swarm.env().sleep(secs(1.0)).await;
+    assert_eq!(swarm.open_jobs(), 2);
+    drop((in_vain, second));
+    swarm.env().sleep(secs(1.0)).await;
+    assert_eq!(swarm.open_jobs(), 1);
+    wide(5.0).check(&swarm.wait(&job).await.unwrap());
+    assert_eq!(swarm.attempts("q", LEAF).await.len(), 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_large_swarm_polls_a_quarter_as_often_once_nobody_asks_and_any_question_ends_that() {
+    let swarm = Swarm::start(1, Profile::rural(), 140).await;
+    let (env, sum, polls) = (swarm.env(), Sum::of(140, 0.01), Arc::new(AtomicU32::new(0)));
+    for node in swarm.alive() {
+        let polls = polls.clone();
+        swarm.node(node).link.stall_before(move |_, key| {
+            polls.fetch_add(key.starts_with("board/").into(), Relaxed);
+            false
+        });
+    }
+    let polls_a_minute_after = async |seconds| {
+        env.sleep(secs(seconds)).await;
+        polls.store(0, Relaxed);
+        env.sleep(secs(60.0)).await;
+        polls.load(Relaxed) / 140
+    };
+    let usual = swarm.run(3, "after a lull", sum).await;
+    assert!(polls_a_minute_after(1_200.0).await <= 7);
+    swarm.node(0).jobs.note_question();
+    env.sleep(secs(0.5)).await;
+    let first = swarm.run(0, "the first", sum).await;
+    assert_eq!(swarm.node(1).jobs.worker_set().await.unwrap().len(), 140);
+    assert!(polls_a_minute_after(840.0).await >= 23);
+    assert!(polls_a_minute_after(300.0).await <= 7);
+
+    swarm.node(2).jobs.note_question();
+    env.sleep(secs(12.0)).await;
+    let second = swarm.run(3, "after a light one", sum).await;
+    println!("{usual:.1?} after a lull, {first:.1?} if dormant, {second:.1?} once woken");
+    assert!(first < usual + secs(10.0) && second < usual + secs(1.5));
 }
