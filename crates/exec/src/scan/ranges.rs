@@ -6,6 +6,7 @@
 
 use std::collections::HashMap;
 use std::hash::{Hash, Hasher};
+use std::ops::Range;
 use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, AsArray, BooleanArray, BooleanBufferBuilder};
@@ -45,6 +46,8 @@ pub struct InRanges {
     /// Empty if the test has no key.
     by_key: Vec<(ScalarValue, Stretches)>,
     places: HashMap<ScalarValue, usize>,
+    /// The ranges of all keys in order of their starts, each with the place of its key and the latest end so far.
+    by_start: Vec<(Range<i64>, usize, i64)>,
     signature: Signature,
 }
 
@@ -52,7 +55,14 @@ impl InRanges {
     fn function(times: Stretches, by_key: Vec<(ScalarValue, Stretches)>) -> ScalarUDF {
         let digest = blake3::hash(format!("{times:?} {by_key:?}").as_bytes()).to_hex();
         let places = by_key.iter().enumerate().map(|(place, (key, _))| (key.clone(), place));
+        let ranges = by_key.iter().enumerate().flat_map(|(place, (_, times))| {
+            times.ranges().iter().map(move |range| (range.clone(), place, range.end))
+        });
+        let mut by_start = Vec::from_iter(ranges);
+        by_start.sort_unstable_by_key(|(range, ..)| range.start);
+        (1..by_start.len()).for_each(|at| by_start[at].2 = by_start[at].2.max(by_start[at - 1].2));
         ScalarUDF::from(InRanges {
+            by_start,
             name: format!("in_ranges_{}", &digest[..32]),
             places: places.collect(),
             signature: Signature::variadic_any(Volatility::Immutable),
@@ -79,7 +89,21 @@ impl InRanges {
         self.by_key.iter().map(|(_, times)| times)
     }
 
-    /// The keys, in the same order.
+    /// The times of those keys that have any within `span`. Planning asks this of every file.
+    pub(super) fn times_of_keys_in(
+        &self,
+        span: Option<Range<i64>>,
+    ) -> impl Iterator<Item = &Stretches> + Clone {
+        let Range { start, end } = span.unwrap_or(Stretches::ALL_TIME);
+        let later = &self.by_start[self.by_start.partition_point(|it| it.2 <= start)..];
+        let touching = later.iter().take_while(|it| it.0.start < end).filter(|it| it.0.end > start);
+        let mut places = Vec::from_iter(touching.map(|it| it.1));
+        places.sort_unstable();
+        places.dedup();
+        places.into_iter().map(|place| &self.by_key[place].1)
+    }
+
+    /// The keys, in order of their [times](Self::times_of_keys).
     pub(super) fn keys(&self) -> Option<ArrayRef> {
         ScalarValue::iter_to_array(self.by_key.iter().map(|(key, _)| key.clone())).ok()
     }

@@ -81,7 +81,11 @@ pub fn rows_skipped(
     let by_series = times_by_series(table, filter);
     let skipped = in_time.map(|(file, read)| {
         let most = by_series.map_or(read, |(test, column)| {
-            file.entry.fewest_rows_by_series(file.rows, column, test.times_of_keys())
+            file.entry.fewest_rows_by_series(
+                file.rows,
+                column,
+                test.times_of_keys_in(file.entry.span()),
+            )
         });
         file.rows - most.min(read * pages_read as u64 / PAGES as u64)
     });

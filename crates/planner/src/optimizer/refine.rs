@@ -47,6 +47,10 @@ impl Planning {
         if let Some(plan) = self.apply(Rewrite::Summaries, ("equality", &name), find).await? {
             refined.plan = plan;
         }
+        let find = summaries::steps::rewrite(self, packs, &refined.plan, &mut refined.summaries);
+        if let Some(plan) = self.apply(Rewrite::Summaries, ("steps", &name), find).await? {
+            refined.plan = plan;
+        }
         // These come last, since they are for what nothing else could spare.
         let keep = partials::rewrite(self, packs, &refined.plan, &mut refined.summaries);
         if let Some(plan) = self.apply(Rewrite::KeptPartials, ("partials", &name), keep).await? {

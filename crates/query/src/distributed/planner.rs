@@ -9,7 +9,7 @@ use apiary_dialect::workarounds::ForgetExec;
 use apiary_exec::scan::{Forecast, ScanExec, expected_rows};
 use apiary_exec::tree::{PlanWalk, Walk};
 use apiary_planner::optimizer::series_order::UseSeriesOrder;
-use apiary_planner::optimizer::{Planning, fusion, low_memory};
+use apiary_planner::optimizer::{Planning, fusion, island_keys, low_memory};
 use apiary_planner::sql;
 use apiary_upkeep::packs::is_pack_key;
 use arrow::array::{ArrayRef, Float64Array, Int64Array, StringViewArray};
@@ -301,6 +301,8 @@ impl Draft {
             query =
                 low_memory::rewrite_for_tasks(&own.state, &query, rows, scanned)?.unwrap_or(query);
         }
+        // Readings become keys only in a plan of two passes, when it is known which of them repeat.
+        let query = island_keys::rewrite(&own.state, &query, &Default::default())?.unwrap_or(query);
         Ok(Draft { planning, query })
     }
 

@@ -4,7 +4,7 @@
 //! value. Each tile is sent that, and the second pass then looks no further than its own tiles.
 
 use apiary_planner::optimizer::{
-    as_of_by_days, flat_lines, neighbours_last, ranks_by_counts, running_totals, window_totals,
+    as_of_by_days, island_keys, neighbours_last, ranks_by_counts, running_totals, window_totals,
 };
 use datafusion::common::Result;
 use datafusion::execution::SessionState;
@@ -19,7 +19,7 @@ pub(super) fn rewrite(
     sizes: &Sizes,
 ) -> Result<Option<LogicalPlan>> {
     // Its counts are carried from tile to tile in one pass, so they are not for the others to rewrite.
-    if let Some(islands) = flat_lines::rewrite(state, query, &sizes.repeating)? {
+    if let Some(islands) = island_keys::rewrite(state, query, &sizes.repeating)? {
         return Ok(Some(islands));
     }
     let mut rewritten = neighbours_last::rewrite(query)?;

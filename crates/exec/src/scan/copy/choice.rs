@@ -101,7 +101,7 @@ impl Selection {
     pub(in crate::scan) fn timed_rows_of_copy(&self, file: &ScanFile) -> Option<u64> {
         let table = self.snapshot.as_ref()?.definition();
         let (test, column) = skipping::times_by_series(table, self.filter.as_ref())?;
-        file.entry.rows_of_copy(file.rows, column, test.times_of_keys())
+        file.entry.rows_of_copy(file.rows, column, test.times_of_keys_in(file.entry.span()))
     }
 
     /// For each of `files`, whether its copy is the cheaper to read.
@@ -123,8 +123,9 @@ impl Selection {
         // A copy has a series for all of the file's time together, and Parquet for each slice.
         let by_series = skipping::times_by_series(table, filter);
         let in_time = Vec::from_iter(copied.iter().zip(in_time).map(|(file, rows)| {
-            let most =
-                by_series.map(|(it, _)| file.entry.rows_by_series(file.rows, it.times_of_keys()));
+            let most = by_series.map(|(it, _)| {
+                file.entry.rows_by_series(file.rows, it.times_of_keys_in(file.entry.span()))
+            });
             rows.min(most.unwrap_or(rows))
         }));
         let first_named = table.options.series.first().and_then(|it| named.hashes(it));

@@ -105,7 +105,9 @@ impl Partition {
         let (column, share) = whole.share();
         let share = self.selection.share_of(column).shared_with(share);
         let named = self.named.hashes(column);
-        if share.fraction() == 0.0 || named.is_some_and(|named| !share.has_any(named)) {
+        let timed = self.timed.as_ref().and_then(|it| it.hashes(&whole.file, &whole.copy));
+        let has_none = [named, timed.as_deref()].into_iter().flatten().any(|it| !share.has_any(it));
+        if share.fraction() == 0.0 || has_none {
             (self.witness)(&whole.file, whole.rows_counted());
             return Step::Done(Vec::new());
         }

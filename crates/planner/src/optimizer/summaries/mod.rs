@@ -34,6 +34,7 @@ mod report;
 mod rising;
 mod series_times;
 mod split;
+pub mod steps;
 mod units;
 mod windows;
 

@@ -89,6 +89,16 @@ impl SeriesTimes {
         SeriesTimes::new(column, ranges)
     }
 
+    /// The same, with what `change` makes of each range.
+    pub(super) fn with_each_range(
+        &self,
+        change: impl Fn(&Range<i64>) -> Range<i64>,
+    ) -> SeriesTimes {
+        let changed = |times: &Stretches| times.ranges().iter().map(&change).collect();
+        let by_value = self.by_value.iter().map(|(value, it)| (value.clone(), changed(it)));
+        SeriesTimes { column: self.column.clone(), by_value: by_value.collect() }
+    }
+
     pub(super) fn of_any_series(&self) -> Stretches {
         self.by_value.values().flat_map(Stretches::ranges).cloned().collect()
     }

@@ -274,6 +274,23 @@ async fn readers_that_share_a_key_need_no_shuffle_of_their_own() {
     );
 }
 
+/// The shuffle of such rows has a sort above it, to give them back their order.
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn rows_that_are_read_twice_in_order_are_not_taken_for_whole() {
+    let mut rig = rig_of(files()).await;
+    let sizes = Sizes { speeds: speeds(0, false), direct_tasks: 8, ..sizes(0) };
+    let m = "SELECT sensor, id, sum(x::double) OVER (PARTITION BY sensor ORDER BY id) AS x FROM t WHERE id % 97 = 0";
+    for readers in [
+        "SELECT count(*), sum(a.x) FROM m a JOIN m b USING (sensor, id)",
+        "SELECT count(*), sum(x) FROM (SELECT * FROM m UNION ALL SELECT * FROM m)",
+    ] {
+        let sql = format!("WITH m AS ({m}) {readers}");
+        let text = &plans_that_agree(&mut rig, &sql, std::slice::from_ref(&sizes)).await[0];
+        let below = text.split("Read twice").skip(1).filter_map(|it| it.lines().nth(1));
+        assert_eq!(below.filter(|it| it.contains("SortExec")).count(), 2, "{text}");
+    }
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_join_lets_go_of_its_small_side_when_its_turn_is_over() {
     let rig = rig_of(files()).await;

@@ -85,3 +85,43 @@ async fn counts_are_carried_forward_where_they_only_label_groups() {
         }
     }
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_key_that_parts_no_group_need_not_be_among_those_of_the_groups() {
+    let mut rig = rig().await;
+    let state = "nullif(id / 40 % 4, 3) < 1";
+    let spells = |(number, order): (&str, &str),
+                  [all, fewer]: [&str; 2],
+                  rows: &str,
+                  rest: &str| {
+        format!(
+            "SELECT count(*), sum(id), min(ts) FROM (SELECT *, {number} OVER ({all} ORDER BY {order})
+               - {number} OVER (PARTITION BY {fewer} ORDER BY {order}) AS run FROM {rows}) {rest}"
+        )
+    };
+    let (by_sensor, both) = ("PARTITION BY sensor", &format!("sensor, {state}"));
+    let (one, states) = ("t WHERE sensor = 2", &format!("(SELECT *, {state} AS state FROM t)"));
+    for number in [("dense_rank()", "ts"), ("row_number()", "ts, id")] {
+        for (keys, rows, rest, is_carried) in [
+            (["", state], one, format!("WHERE {state} GROUP BY run"), true),
+            (["", state], one, format!("WHERE NOT {state} GROUP BY run"), true),
+            ([by_sensor, both], one, format!("WHERE {state} GROUP BY run"), true),
+            ([by_sensor, both], "t", format!("WHERE {state} GROUP BY sensor, run"), true),
+            ([by_sensor, both], "t", format!("GROUP BY sensor, {state}, run"), true),
+            ([by_sensor, "sensor, state"], states, "WHERE state GROUP BY sensor, run".into(), true),
+            // Spells of different states may have one label, and are then one group.
+            ([by_sensor, both], "t", "GROUP BY sensor, run".into(), false),
+            (
+                [by_sensor, both],
+                "t",
+                format!("WHERE {state} OR id % 2 = 0 GROUP BY sensor, run"),
+                false,
+            ),
+        ] {
+            let sql = spells(number, keys, rows, &rest);
+            for text in plans_that_agree(&mut rig, &sql, &all_sizes()).await {
+                assert_eq!(text.contains(CARRIED), is_carried, "{sql}\n{text}");
+            }
+        }
+    }
+}

@@ -12,5 +12,6 @@ mod rig;
 mod series;
 mod shapes;
 mod spilling;
+mod steps;
 mod ties;
 mod tpch;

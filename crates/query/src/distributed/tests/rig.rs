@@ -10,6 +10,7 @@ use apiary_exec::scan::Reader;
 use apiary_lab::Answer;
 use apiary_planner::catalog::PinnedTable;
 use apiary_planner::optimizer::Planning;
+use apiary_planner::optimizer::summaries::SearchAbove;
 use apiary_swarm::jobs::Part;
 use apiary_swarm::{Member, MemberConfig};
 use apiary_table::{Snapshot, SortedFile, TableName, Tables};
@@ -44,6 +45,7 @@ pub(super) struct Rig {
     pub batch_rows: usize,
     /// Whether plans are put through the rewrites that make them read less.
     pub is_refined: bool,
+    pub search_above: SearchAbove,
     /// Of the tables that are added from now on.
     pub options: BTreeMap<String, String>,
     tables: BTreeMap<String, Snapshot>,
@@ -96,6 +98,7 @@ impl Rig {
             taken_over: None,
             batch_rows: 8_192,
             is_refined: false,
+            search_above: SearchAbove::default(),
             options: BTreeMap::new(),
             tables: BTreeMap::new(),
         }
@@ -197,6 +200,7 @@ impl Rig {
     fn worker(&self) -> SessionState {
         let reader = Arc::new(Reader::new(self.bucket.object_store(), 0));
         let config = session::config(3).with_batch_size(self.batch_rows);
+        let config = config.with_extension(Arc::new(self.search_above));
         session::state(config.with_extension(reader), Arc::clone(&self.runtime))
     }
 
