@@ -37,7 +37,7 @@ struct Step {
 }
 
 /// The cores that this thread may use just now, by its affinity and its control group.
-pub(super) fn available() -> usize {
+pub(crate) fn available() -> usize {
     std::thread::available_parallelism().map_or(usize::MAX, usize::from)
 }
 

@@ -26,7 +26,8 @@ use std::task::{Context, Poll, Waker};
 use std::time::{Duration, Instant};
 use std::{io, mem, thread};
 
-use datafusion::common::runtime::{JoinSetTracer, set_join_set_tracer};
+use datafusion::common::runtime::{JoinSetTracer, SpawnedTask, set_join_set_tracer};
+use datafusion::common::{DataFusionError, internal_err};
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use parking_lot::{Condvar, Mutex, MutexGuard};
@@ -134,6 +135,10 @@ struct Ready {
     /// The threads that have started, and how many of those wait for a task.
     threads: u32,
     idle_threads: u32,
+    /// Whether the last thread that went idle did so for want of a core, and how many now wait for one. Those look
+    /// again by themselves, so waking another would only interrupt the threads that have the cores.
+    lacks_core: bool,
+    threads_without_cores: u32,
     is_closed: bool,
 }
 
@@ -390,8 +395,11 @@ impl Scheduler {
         } else {
             ready.by_query.push([task].into());
         }
+        let lacks_core = ready.lacks_core && ready.threads_without_cores > 0;
         drop(ready);
-        pool.has_work.notify_one();
+        if !lacks_core {
+            pool.has_work.notify_one();
+        }
     }
 
     /// The least goes first. That is a query that has been cancelled, since it frees its memory by running.
@@ -458,6 +466,9 @@ impl Scheduler {
                 self.pool(Set::Background).has_work.notify_all();
             }
             drop(cores);
+            // The foreground is always woken, since nothing there waits for a light statement.
+            ready.lacks_core = lacks_core && is_background;
+            ready.threads_without_cores += u32::from(lacks_core);
             ready.idle_threads += 1;
             match until {
                 Some(until) => _ = pool.has_work.wait_until(&mut ready, until),
@@ -465,6 +476,7 @@ impl Scheduler {
                 None if has_rested => pool.has_work.wait(&mut ready),
                 None => has_rested = pool.has_work.wait_for(&mut ready, IDLE).timed_out(),
             }
+            ready.threads_without_cores -= u32::from(lacks_core);
             if has_rested && !ready.has_tasks() {
                 MutexGuard::unlocked(&mut ready, self.on_idle);
             }
@@ -534,6 +546,27 @@ impl<T> Drop for DroppedSafely<T> {
     }
 }
 
+/// Starts `work` as a task of the query that this thread is working for, if there is one. Unlike DataFusion's way, that
+/// wakes no thread of tokio's. Dropping the future cancels it.
+pub(crate) fn spawn<T: Send + 'static>(
+    work: impl Future<Output = Result<T, DataFusionError>> + Send + 'static,
+) -> BoxFuture<'static, Result<T, DataFusionError>> {
+    match current() {
+        Some((scheduler, query)) => {
+            let task = scheduler.spawn(query, work.boxed());
+            task.map(|it| it.unwrap_or_else(|| internal_err!("the scheduler has closed"))).boxed()
+        }
+        None => SpawnedTask::spawn(work)
+            .map(|it| it.unwrap_or_else(|error| internal_err!("a task was cut short: {error}")))
+            .boxed(),
+    }
+}
+
+fn current() -> Option<(Arc<Scheduler>, Arc<Share>)> {
+    let parent = |it: &Slice| (Arc::clone(&it.scheduler), Arc::clone(&it.query));
+    CURRENT.with_borrow(|slice| slice.as_ref().map(parent))
+}
+
 /// Makes each task that DataFusion spawns a part of the query that spawned it, so that no plan has to
 /// carry the means. What tokio is left with only waits for that task.
 struct Adopt;
@@ -542,11 +575,7 @@ type Outcome = Box<dyn Any + Send>;
 
 impl JoinSetTracer for Adopt {
     fn trace_future(&self, work: BoxFuture<'static, Outcome>) -> BoxFuture<'static, Outcome> {
-        let parent = |it: &Slice| (Arc::clone(&it.scheduler), Arc::clone(&it.query));
-        let Some((scheduler, query)) = CURRENT.with_borrow(|slice| slice.as_ref().map(parent))
-        else {
-            return work;
-        };
+        let Some((scheduler, query)) = current() else { return work };
         let task = scheduler.spawn(query, work);
         Box::pin(async {
             match task.await {
