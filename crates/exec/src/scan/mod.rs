@@ -17,6 +17,7 @@
 //!
 //! Where it is cheaper, the rows of a file come from its [`copy`] by series, and not from its Parquet.
 
+mod ahead;
 mod bits;
 mod cache;
 mod copy;
@@ -89,7 +90,7 @@ pub use portion::{Portions, Stretches};
 pub use program::{Calculator, Computation, Grain};
 pub use reader::{CacheCounts, Reader};
 pub use runs::Runs;
-pub use series_order::Direction;
+pub use series_order::{Direction, series_batch_rows};
 pub use share::Share;
 pub use top_k_pruning::TopK;
 pub use vector::{Mask, Vector, VectorStream, Vectors, as_batches};

@@ -13,8 +13,9 @@ use datafusion::execution::TaskContext;
 use datafusion::physical_plan::ExecutionPlan;
 use futures::future::join_all;
 
+use super::ahead::Step;
 use super::copy::OpenCopy;
-use super::partition::{Partition, Step, opening_bytes};
+use super::partition::{Partition, opening_bytes};
 use super::{Piece, Reader, ScanExec, ScanFile};
 
 /// A plan that needs more than this opens its files as it comes to them.
@@ -42,7 +43,7 @@ pub fn open_ahead(plan: &Arc<dyn ExecutionPlan>, reader: Arc<Reader>) -> Option<
             let reader = &*reader;
             let open = |file: ScanFile| async move {
                 match &file.copy {
-                    Some(copy) => drop(OpenCopy::of(&file, copy, reader).await),
+                    Some(copy) => drop(OpenCopy::of(&file, copy, reader, Vec::new()).await),
                     None => drop(reader.open(&file).await),
                 }
             };

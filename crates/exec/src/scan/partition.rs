@@ -11,8 +11,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use apiary_table::series_copy::SeriesCopy;
 use arrow::datatypes::Field;
 use bytes::Bytes;
-use datafusion::common::runtime::SpawnedTask;
-use datafusion::common::{Result, internal_datafusion_err, internal_err};
+use datafusion::common::{Result, internal_err};
 use datafusion::datasource::physical_plan::parquet::{
     PagePruningAccessPlanFilter, ParquetAccessPlan, ParquetFileMetrics, RowGroupAccess,
 };
@@ -20,14 +19,14 @@ use datafusion::execution::TaskContext;
 use datafusion::execution::memory_pool::{MemoryConsumer, MemoryReservation};
 use datafusion::physical_optimizer::pruning::{PruningPredicate, PruningPredicateBuilder};
 use datafusion::physical_plan::metrics::BaselineMetrics;
-use futures::future::{BoxFuture, Either, ready};
+use futures::future::ready;
 use futures::stream::{self, BoxStream};
-use futures::{FutureExt, Stream, StreamExt, TryFutureExt, TryStreamExt};
+use futures::{FutureExt, StreamExt, TryStreamExt};
 use parking_lot::Mutex;
 use parquet::arrow::arrow_reader::{RowSelection, RowSelector};
 use parquet::arrow::{ProjectionMask, parquet_column};
-use tokio::sync::{Semaphore, mpsc};
 
+use super::ahead::{Step, read_ahead};
 use super::copy::{self, NamedSeries, TimedSeries};
 use super::decode::{Decoder, LastDictionary, Window};
 use super::pages::WantedValues;
@@ -47,9 +46,6 @@ const OPEN_AHEAD_BYTES: u64 = 2 << 20;
 /// How far its fetching of row groups runs ahead. At 30 ms a request this feeds 200 MB/s, which is
 /// about what one thread decodes.
 const FETCH_AHEAD_BYTES: u64 = 6 << 20;
-
-/// The most steps that either runs ahead, however small they are.
-const MAX_STEPS_AHEAD: u64 = 64;
 
 /// Under a sort with a limit, the row groups of this many files are read in order of promise.
 const FILES_RANKED_TOGETHER: usize = 32;
@@ -293,7 +289,7 @@ impl Partition {
         }
         let [opener, ranker] = [(); 2].map(|()| Arc::clone(&self));
         let openings = stream::iter(pieces).map(move |piece| Ok(opener.open(piece)));
-        let units = read_ahead(openings, OPEN_AHEAD_BYTES)
+        let units = read_ahead(openings, &self.reader, OPEN_AHEAD_BYTES)
             .try_chunks(if is_ranked { FILES_RANKED_TOGETHER } else { 1 })
             .map_err(|error| error.1)
             .map_ok(move |files| stream::iter(ranker.in_order_of_promise(files)).map(Ok))
@@ -303,7 +299,7 @@ impl Partition {
             .try_filter(move |unit| ready(!early.passes_over(unit)))
             .and_then(move |unit| ready(fetcher.fetch(unit)));
         // Asked again, since fetching has run ahead of what is known of the top-k pruning.
-        let batches = read_ahead(fetches, FETCH_AHEAD_BYTES)
+        let batches = read_ahead(fetches, &self.reader, FETCH_AHEAD_BYTES)
             .try_filter(move |fetched| ready(!late.passes_over(&fetched.unit)))
             .and_then(move |fetched| ready(self.decode(fetched)))
             .try_flatten();
@@ -582,66 +578,4 @@ impl Partition {
         let times = window.column(column)?.to_array()?;
         Ok(window.narrow(portions.contain(&window.file().key, &times)))
     }
-}
-
-pub(super) enum Step<T> {
-    Done(T),
-    Fetch { bytes: u64, work: BoxFuture<'static, Result<T>> },
-}
-
-impl<T: Send + 'static> Step<T> {
-    pub(super) async fn finish(self) -> Result<T> {
-        match self {
-            Step::Done(result) => Ok(result),
-            Step::Fetch { work, .. } => work.await,
-        }
-    }
-
-    pub(super) fn map<U>(self, change: impl FnOnce(T) -> U + Send + 'static) -> Step<U> {
-        match self {
-            Step::Done(result) => Step::Done(change(result)),
-            Step::Fetch { bytes, work } => Step::Fetch { bytes, work: work.map_ok(change).boxed() },
-        }
-    }
-}
-
-/// The results of `steps`, in order. From the first poll on, steps are started for as long as the
-/// results not yet taken add up to no more than `budget_bytes`. Dropping the stream stops them all.
-pub(super) fn read_ahead<T: Send + 'static>(
-    steps: impl Stream<Item = Result<Step<T>>> + Send + 'static,
-    budget_bytes: u64,
-) -> impl Stream<Item = Result<T>> + Send + 'static {
-    let (started, mut queue) = mpsc::channel(MAX_STEPS_AHEAD as usize);
-    let start_all = async move {
-        let budget = Arc::new(Semaphore::new(budget_bytes as usize));
-        let mut steps = std::pin::pin!(steps);
-        while let (Ok(place), Some(step)) = (started.reserve().await, steps.try_next().await?) {
-            place.send(match step {
-                Step::Done(result) => Either::Left(result),
-                Step::Fetch { bytes, work } => {
-                    // Two steps fit however large they are, so that one is always under way.
-                    let share = bytes.min(budget_bytes / 2) as u32;
-                    let share = Arc::clone(&budget).acquire_many_owned(share).await;
-                    Either::Right((SpawnedTask::spawn(work), share))
-                }
-            });
-        }
-        Ok(())
-    };
-    async_stream::try_stream! {
-        let starter: SpawnedTask<Result<()>> = SpawnedTask::spawn(start_all);
-        while let Some(step) = queue.recv().await {
-            let result = match step {
-                Either::Left(result) => result,
-                Either::Right((task, _share)) => joined(task).await?,
-            };
-            yield result;
-        }
-        // The queue also ends if the starter fails, which must not pass for the end of the table.
-        joined(starter).await?;
-    }
-}
-
-pub(super) async fn joined<T: 'static>(task: SpawnedTask<Result<T>>) -> Result<T> {
-    task.await.map_err(|error| internal_datafusion_err!("a scan was cut short: {error}"))?
 }

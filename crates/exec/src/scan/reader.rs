@@ -43,6 +43,9 @@ const SMALL_FILE_BYTES: u64 = Checksums::READ_WHOLE_BYTES;
 /// Column chunks and pages that are closer than this share a request.
 const MAX_GAP_BYTES: u64 = 32 * 1024;
 
+/// A task keeps no longer ranges from its disk in memory. It reads far more than fits, and would only push out what others need.
+const MOST_KEPT_BY_TASKS_BYTES: usize = 24 << 10;
+
 /// Requests in flight for the whole node, each of which holds a connection.
 const MAX_REQUESTS: usize = 256;
 
@@ -54,6 +57,9 @@ const MOST_LOST_COPIES: usize = 64;
 
 const WRONG_CHECKSUM: &str = "it does not match its checksums";
 const POINTS_OUTSIDE: &str = "its footer points outside it";
+
+/// Some ranges of one object, with their bytes.
+pub(super) type Chunks = Vec<(Range<u64>, Bytes)>;
 
 pub(super) type Cause = Box<dyn std::error::Error + Send + Sync>;
 
@@ -444,12 +450,24 @@ impl Reader {
         &self,
         open: &dyn Verified,
         ranges: &[Range<u64>],
-    ) -> Result<Vec<(Range<u64>, Bytes)>, Cause> {
+    ) -> Result<Chunks, Cause> {
+        self.chunks_beside(Chunks::new(), open, ranges).await
+    }
+
+    /// The same, of which some have been `found` already.
+    pub(super) async fn chunks_beside(
+        &self,
+        mut found: Chunks,
+        open: &dyn Verified,
+        ranges: &[Range<u64>],
+    ) -> Result<Chunks, Cause> {
         let file = open.file();
         let key = |range: &Range<u64>| (Arc::clone(&file.key), range.clone());
-        let mut found = Vec::with_capacity(ranges.len());
+        let is_found =
+            |range: &&Range<u64>| found.binary_search_by_key(&range.start, |it| it.0.start).is_ok();
+        let others = Vec::from_iter(ranges.iter().filter(|it| !is_found(it)));
         let (mut not_in_memory, mut missing) = (Vec::new(), Vec::new());
-        for range in ranges {
+        for range in others {
             match self.in_memory(open, range) {
                 Some(chunk) => {
                     self.note_memory_hit(file, range);
@@ -473,6 +491,42 @@ impl Reader {
             found.push((range, chunk));
         }
         Ok(found)
+    }
+
+    /// Those of `ranges` that are not in memory, if the disk has them all.
+    pub(super) fn left_to_the_disk(
+        &self,
+        object: &ScanFile,
+        ranges: &[Range<u64>],
+    ) -> Option<Vec<Range<u64>>> {
+        let is_in_memory = |range: &&Range<u64>| {
+            self.chunks.contains_key(&(Arc::clone(&object.key), Range::clone(range)))
+        };
+        let (disk, left) = (
+            self.disk.as_ref()?,
+            Vec::from_iter(ranges.iter().filter(|it| !is_in_memory(it)).cloned()),
+        );
+        left.iter().all(|range| disk.has(object, range)).then_some(left)
+    }
+
+    /// What the disk yields in one trip, of some ranges of each of some objects.
+    pub(super) async fn read_together(
+        &self,
+        wanted: &[(ScanFile, Vec<Range<u64>>)],
+    ) -> Vec<Chunks> {
+        let borrowed = Vec::from_iter(wanted.iter().map(|(object, ranges)| (object, &ranges[..])));
+        let mut found = self.look_on_disk_together(&borrowed).await.into_iter();
+        let of_object = |(object, ranges): &(ScanFile, Vec<Range<u64>>)| {
+            let chunks =
+                ranges.iter().zip(&mut found).filter_map(|(range, it)| Some((range.clone(), it?)));
+            let chunks = Chunks::from_iter(chunks);
+            for (range, chunk) in chunks.iter().filter(|it| it.1.len() <= MOST_KEPT_BY_TASKS_BYTES)
+            {
+                self.chunks.insert((Arc::clone(&object.key), range.clone()), chunk.clone());
+            }
+            chunks
+        };
+        wanted.iter().map(of_object).collect()
     }
 
     /// Offers the disk those of `ranges` that it lacks, and returns their size. Memory is left as it is.
@@ -535,9 +589,18 @@ impl Reader {
     }
 
     async fn look_on_disk(&self, file: &ScanFile, ranges: &[Range<u64>]) -> Vec<Option<Bytes>> {
-        let Some(disk) = &self.disk else { return vec![None; ranges.len()] };
+        self.look_on_disk_together(&[(file, ranges)]).await
+    }
+
+    async fn look_on_disk_together(
+        &self,
+        wanted: &[(&ScanFile, &[Range<u64>])],
+    ) -> Vec<Option<Bytes>> {
+        let Some(disk) = &self.disk else {
+            return vec![None; wanted.iter().map(|it| it.1.len()).sum()];
+        };
         let _reading = UnderWay::new(Activity::Disk);
-        let found = disk.get(file, ranges).await;
+        let found = disk.get_together(wanted).await;
         found.iter().flatten().for_each(|bytes| Traffic::note_read(bytes.len() as u64));
         let mut counts = self.counts.lock();
         counts.disk_hits += found.iter().flatten().count() as u64;

@@ -39,7 +39,11 @@ pub(super) fn encode(
 
 pub(super) fn decode(mut input: &[u8], count: usize, data_type: &DataType) -> Option<Vec<i64>> {
     let exponents: Vec<(usize, Exponent)> = take(&mut input)?;
-    let mut numbers = packing::unpack(input, count)?;
+    if let ([(rows, Some(exponent))], false) = (&exponents[..], data_type.is_floating()) {
+        let power = *POWERS.get(usize::from(*exponent)).filter(|_| *rows == count)?;
+        return packing::unpack(input, count, power as u32);
+    }
+    let mut numbers = packing::unpack(input, count, 1)?;
     let mut rest = numbers.as_mut_slice();
     for (rows, exponent) in exponents {
         let numbers = rest.split_off_mut(..rows)?;
@@ -48,7 +52,7 @@ pub(super) fn decode(mut input: &[u8], count: usize, data_type: &DataType) -> Op
         match data_type {
             DataType::Float64 => change(numbers, |it| unscale(it, exponent, &DataType::Float64)),
             DataType::Float32 => change(numbers, |it| unscale(it, exponent, &DataType::Float32)),
-            _ => change(numbers, |it| unscale(it, exponent, &DataType::Int64)),
+            _ => return None,
         }
     }
     Some(numbers)

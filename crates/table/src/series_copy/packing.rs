@@ -132,17 +132,20 @@ pub(super) fn unpack_keys(mut input: &[u8], count: usize, marker: u32) -> Option
     Some(keys)
 }
 
-/// The `count` values that were packed without a marker.
-pub(super) fn unpack(mut input: &[u8], count: usize) -> Option<Vec<i64>> {
+/// The `count` values that were packed without a marker, each times `factor`. Multiplying the distances as they are widened
+/// takes no pass of its own.
+pub(super) fn unpack(mut input: &[u8], count: usize, factor: u32) -> Option<Vec<i64>> {
     let header: Header = take(&mut input)?;
-    let low = unpack_bits(&mut input, count)?;
+    let (low, scaled) = (unpack_bits(&mut input, count)?, |it: i64| it.wrapping_mul(factor.into()));
     let mut values: Vec<i64> = if header.is_wide {
         let high = unpack_bits(&mut input, count)?;
-        low.iter().zip(&high).map(|(&low, &high)| i64::from(low) | i64::from(high) << 32).collect()
+        let wide =
+            low.iter().zip(&high).map(|(&low, &high)| i64::from(low) | i64::from(high) << 32);
+        if factor == 1 { wide.collect() } else { wide.map(scaled).collect() }
     } else {
-        low.iter().map(|&low| low.into()).collect()
+        low.iter().map(|&low| (u64::from(low) * u64::from(factor)) as i64).collect()
     };
-    header.restore(&mut values, 0, |number| number)?;
+    header.restore(&mut values, 0, scaled)?;
     Some(values)
 }
 

@@ -137,19 +137,28 @@ impl Disk {
 
     /// Each of `ranges`, if the disk has all of it and is not stalled.
     pub async fn get(&self, file: &ScanFile, ranges: &[Range<u64>]) -> Vec<Option<Bytes>> {
+        self.get_together(&[(file, ranges)]).await
+    }
+
+    /// The same for the ranges of several files, one file after another, in one turn at the disk.
+    pub(super) async fn get_together(
+        &self,
+        wanted: &[(&ScanFile, &[Range<u64>])],
+    ) -> Vec<Option<Bytes>> {
         if !self.files.listed.is_cancelled() && self.files.env.now() < self.listing_due {
             let (files, left) = (Arc::clone(&self.files), self.listing_due - self.files.env.now());
             let wait = async move { files.env.timeout(left, files.listed.cancelled()).await };
             Task::from(self.io.spawn(wait)).await;
         }
-        let object = ObjectId::of(file);
-        let held = |range| {
-            let wanted = object?.extent(range);
-            Some((wanted, self.files.touch(wanted)?))
-        };
-        let held: Vec<_> = ranges.iter().map(held).collect();
+        let mut held = Vec::new();
+        for (file, ranges) in wanted {
+            let object = ObjectId::of(file);
+            let extents = ranges.iter().map(|range| Some(object?.extent(range)));
+            held.extend(extents.map(|wanted| Some((wanted?, self.files.touch(wanted?)?))));
+        }
+        let count = held.len();
         let queue = match held.iter().flatten().map(|(wanted, _)| wanted.length()).sum() {
-            0 => return vec![None; ranges.len()],
+            0 => return vec![None; count],
             1..=SHORT_READ_BYTES => &self.short_reads,
             _ => &self.long_reads,
         };
@@ -165,7 +174,7 @@ impl Disk {
         };
         found.unwrap_or_else(|| {
             self.files.counts.lock().reads_given_up += 1;
-            vec![None; ranges.len()]
+            vec![None; count]
         })
     }
 

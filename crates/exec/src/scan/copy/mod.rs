@@ -21,10 +21,11 @@ use twox_hash::XxHash64;
 pub use self::choice::SLOWNESS_WITHOUT_A_DISK;
 pub(super) use self::choice::{NamedSeries, TimedSeries, shared_by};
 pub(super) use self::open::OpenCopy;
+use super::ahead::{Step, Work};
 use super::decode::Decoder;
-use super::partition::{Fetched, Held, Partition, Step, Unit, opening_bytes};
+use super::partition::{Fetched, Held, Partition, Unit, opening_bytes};
 use super::program::{Access, Footer, Residue};
-use super::reader::Cause;
+use super::reader::{Cause, Chunks};
 use super::row_groups::Bounds;
 use super::{Forecast, Piece, ScanFile, Share, Vectors};
 use crate::error::ErrorKind;
@@ -114,14 +115,32 @@ impl Partition {
         if !self.selection.can_read(&whole.copy) {
             return Step::Done(vec![whole]);
         }
-        let work = async move {
-            let open = OpenCopy::of(&whole.file, &whole.copy, &this.reader).await;
+        let object = OpenCopy::object_of(&whole.file, &whole.copy);
+        let index =
+            Vec::from_iter((!self.reader.is_open(&whole.file)).then(|| whole.copy.index_range()));
+        let work = async move |found| {
+            let open = OpenCopy::of(&whole.file, &whole.copy, &this.reader, found).await;
             Ok(match this.unless_lost(&whole.file, open)? {
                 Some(open) => this.choose_parts(&whole, &open),
                 None => vec![whole],
             })
         };
-        Step::Fetch { bytes, work: work.boxed() }
+        self.step((object, Some(&index)), bytes, |found| work(found).boxed())
+    }
+
+    /// A step whose `work` needs so many `bytes` of `object`, which may be known to be at some `ranges`.
+    fn step<T>(
+        &self,
+        (object, ranges): (ScanFile, Option<&[Range<u64>]>),
+        bytes: u64,
+        work: impl FnOnce(Chunks) -> Work<T> + Send + 'static,
+    ) -> Step<T> {
+        // A light query is served sooner by short reads, which have a queue of their own.
+        let ranges = ranges.filter(|_| self.selection.is_for_tasks);
+        match ranges.and_then(|it| self.reader.left_to_the_disk(&object, it)) {
+            Some(ranges) => Step::Read { object, ranges, work: Box::new(work) },
+            None => Step::Fetch { bytes, work: work(Chunks::new()) },
+        }
     }
 
     /// `None` if the copy of `file` is missing or damaged. A store that is away would not give the file either.
@@ -201,36 +220,45 @@ impl Partition {
             return Ok(Step::Done(Fetched { unit: Unit::Part(part), held: Held::default() }));
         };
         let size = |ranges: &[Range<u64>]| ranges.iter().map(|it| it.end - it.start).sum::<u64>();
-        let (this, bytes) = (Arc::clone(self), size(&self.ranges_to_fetch(&part, &open, &residue)));
-        let work = async move {
-            if let Some(pages) = this.pages_of_named_series(&part, &open, &residue).await {
+        let (this, all) = (Arc::clone(self), self.ranges_to_fetch(&part, &open, &residue));
+        let (object, on_series) =
+            (open.object.clone(), self.conditions_on_other_series(&part, &residue));
+        let known = on_series.is_none().then_some(&all[..]);
+        let work = async move |found| {
+            if let Some(pages) = this.pages_that_pass(&part, &open, on_series).await {
                 part.pages = pages;
             }
             let (ranges, memory) =
                 (this.ranges_to_fetch(&part, &open, &residue), this.memory.new_empty());
             memory.try_grow(size(&ranges) as usize)?;
-            let chunks = this.unless_lost(&part.file, this.reader.chunks(&*open, &ranges).await)?;
+            let chunks = this.reader.chunks_beside(found, &*open, &ranges).await;
+            let chunks = this.unless_lost(&part.file, chunks)?;
             this.parquet_metrics.bytes_scanned.add(memory.size());
             part.open = chunks.is_some().then_some(open);
             let (residue, chunks) = (Some(residue), chunks.unwrap_or_default());
             let held = Held { residue, chunks, _memory: Some(Arc::new(memory)) };
             Ok(Fetched { unit: Unit::Part(part), held })
         };
-        Ok(Step::Fetch { bytes, work: work.boxed() })
+        Ok(self.step((object, known), size(&all), |found| work(found).boxed()))
     }
 
     /// The hashes say nothing of a filter such as `metric = 'ph'` on another series column. That column is
-    /// tiny, so it is read first, to tell which pages of the others are needed. Any failure will be met again.
-    async fn pages_of_named_series(
-        &self,
-        part: &Part,
-        open: &OpenCopy,
-        residue: &Residue,
-    ) -> Option<Vec<usize>> {
+    /// tiny, so it is read first, to tell which pages of the others are needed.
+    fn conditions_on_other_series(&self, part: &Part, residue: &Residue) -> Option<Residue> {
         let is_timed = self.timed.as_ref().is_some_and(|it| it.is_of(&part.copy));
         (self.named.hashes(&part.copy.column).is_none() && !is_timed).then_some(())?;
         let is_named = |column: &Field| self.named.hashes(column.name()).is_some();
-        let mut residue = self.program.conditions_on(residue, is_named)?;
+        self.program.conditions_on(residue, is_named)
+    }
+
+    /// The pages of `part` in which some row passes those `conditions`. Any failure will be met again.
+    async fn pages_that_pass(
+        &self,
+        part: &Part,
+        open: &OpenCopy,
+        conditions: Option<Residue>,
+    ) -> Option<Vec<usize>> {
+        let mut residue = conditions?;
         let ranges = self.ranges_to_fetch(part, open, &residue);
         let chunks = self.reader.chunks(open, &ranges).await.ok()?;
         let (mut decoder, mut pages) = (self.decoder(part, open, chunks, &residue), Vec::new());

@@ -8,7 +8,7 @@ use arrow::datatypes::Field;
 use datafusion::common::{DataFusionError, Result, ScalarValue};
 
 use crate::scan::program::Footer;
-use crate::scan::reader::{Cause, Verified};
+use crate::scan::reader::{Cause, Chunks, Verified};
 use crate::scan::row_groups::Bounds;
 use crate::scan::{Reader, ScanFile, Share};
 
@@ -75,17 +75,22 @@ impl Footer for OpenCopy {
 }
 
 impl OpenCopy {
-    /// Opens the `copy` of `file`, once however many queries ask at the same time.
+    pub(super) fn object_of(file: &ScanFile, copy: &SeriesCopy) -> ScanFile {
+        ScanFile::unchecked(SeriesCopy::key(&file.key).into(), copy.size_bytes, file.rows)
+    }
+
+    /// Opens the `copy` of `file`, once however many queries ask at the same time. Its index may have been `found` already.
     pub(in crate::scan) async fn of(
         file: &ScanFile,
         copy: &SeriesCopy,
         reader: &Reader,
+        found: Chunks,
     ) -> Result<Arc<OpenCopy>, Cause> {
-        let key: Arc<str> = SeriesCopy::key(&file.key).into();
+        let object = OpenCopy::object_of(file, copy);
+        let key = Arc::clone(&object.key);
         let read = async {
-            let object = ScanFile::unchecked(Arc::clone(&key), copy.size_bytes, file.rows);
             let unopened = Unopened(object, copy);
-            let chunks = reader.chunks(&unopened, &[copy.index_range()]).await?;
+            let chunks = reader.chunks_beside(found, &unopened, &[copy.index_range()]).await?;
             let index = chunks.first().and_then(|(_, bytes)| Index::decode(bytes));
             let has_all_rows =
                 |it: &Index| it.rows_of(it.pages_of(0..Share::STORED)).len() as u64 == file.rows;
@@ -134,7 +139,9 @@ impl Reader {
         share: Share,
     ) -> Result<Option<(ScanFile, Vec<Range<u64>>)>> {
         let Some(copy) = &file.copy else { return Ok(None) };
-        let open = OpenCopy::of(file, copy, self).await.map_err(DataFusionError::External)?;
+        let open = OpenCopy::of(file, copy, self, Chunks::new())
+            .await
+            .map_err(DataFusionError::External)?;
         let mut ranges = open.ranges_of_share(share);
         ranges.push(copy.index_range());
         Ok(Some((open.object.clone(), ranges)))
@@ -144,7 +151,7 @@ impl Reader {
     pub async fn prefetch_share(&self, file: &ScanFile, share: Share) -> Result<u64> {
         let Some(copy) = &file.copy else { return Ok(0) };
         let prefetch = async {
-            let open = OpenCopy::of(file, copy, self).await?;
+            let open = OpenCopy::of(file, copy, self, Chunks::new()).await?;
             let pages = self.prefetch(&*open, open.ranges_of_share(share)).await?;
             let unopened = Unopened(open.object.clone(), copy);
             Ok(pages + self.prefetch(&unopened, [copy.index_range()].into()).await?)

@@ -49,8 +49,23 @@ use super::{
 /// sorted by an operator that can spill.
 const MAX_OVERLAP_BYTES: u64 = 128 << 20;
 
+/// Series are uneven, so those that a filter names are taken to have at least one row in this many.
+const MOST_NAMED_ONE_IN: u64 = 8;
+
 /// A row group of a tidy file may hold several slices of time if it has no more rows than this.
 const SMALL_ROW_GROUP_ROWS: u64 = 64 * 1024;
+
+/// That of a query which has no wide values.
+const USUAL_BATCH_ROWS: usize = 8_192;
+
+/// How many rows a batch in series order has. Each goes through some hundred small steps on its way through a
+/// window, whatever its size.
+pub fn series_batch_rows(context: &TaskContext) -> usize {
+    match context.session_config().batch_size() {
+        USUAL_BATCH_ROWS => 3 * USUAL_BATCH_ROWS,
+        rows => rows,
+    }
+}
 
 /// Which way time runs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -149,7 +164,11 @@ impl ScanExec {
             return false;
         }
         let rows = most_parquet_at_one_instant(&self.files, |_| 1);
-        rows * estimate::row_bytes(self.columns()) as u64 <= MAX_OVERLAP_BYTES
+        // The rows of other series are left out as they are decoded.
+        let named_one_in = || effort_rows(&self.files) / self.rows_of_named_series().max(1);
+        let bytes = rows * estimate::row_bytes(self.columns()) as u64;
+        bytes <= MAX_OVERLAP_BYTES
+            || bytes / named_one_in().clamp(1, MOST_NAMED_ONE_IN) <= MAX_OVERLAP_BYTES
             || has_tiles && rows * super::Share::STORED as u64 <= effort_rows(&self.files)
     }
 
@@ -289,7 +308,7 @@ pub(super) fn read(
         *unclaimed = sweep.start().into_iter().map(Some).collect();
     }
     let mut slices = unclaimed[partition].take().expect("the sweep is new if it was taken");
-    let batch_rows = context.session_config().batch_size();
+    let batch_rows = series_batch_rows(context);
     let batches = async_stream::try_stream! {
         let mut merge = Merge::new(batch_rows);
         loop {

@@ -18,7 +18,9 @@ use tokio::sync::mpsc;
 
 use super::runs::{self, Run};
 use super::{SeriesOrder, passes};
-use crate::scan::partition::{Fetched, Partition, Step, Unit, joined, opening_bytes, read_ahead};
+use crate::runtime::{available_cores, spawn};
+use crate::scan::ahead::{Step, read_ahead};
+use crate::scan::partition::{Fetched, Partition, Unit, opening_bytes};
 use crate::scan::row_groups::Bounds;
 use crate::scan::vector::Vectors;
 use crate::scan::{Piece, ScanExec, ScanFile, Share, Witness, estimate};
@@ -64,6 +66,8 @@ pub(super) struct Sweep {
     /// Each with its earliest instant, and in that order.
     files: Vec<(i64, ScanFile)>,
     partitions: usize,
+    /// How many of those are given rows. More than there are cores would only push each other out of the processor's cache.
+    threads: usize,
     /// What may be fetched ahead, and again what may be decoded ahead.
     ahead_bytes: usize,
     part_rows: usize,
@@ -102,6 +106,7 @@ impl Sweep {
             time: schema.field(order.time).clone(),
             files,
             partitions,
+            threads: partitions.min(available_cores()),
             ahead_bytes: part_bytes * partitions,
             part_rows: (part_bytes / estimate::row_bytes(schema) / batch_rows).max(1) * batch_rows,
             memory: MemoryConsumer::new("SeriesOrder").register(pool),
@@ -158,16 +163,18 @@ impl Sweep {
                 reached = part.earliest;
                 for run in part.runs {
                     rows += run.rows.len();
-                    shares[runs::share_of(run.key_hash, self.order.share.of * self.partitions)
-                        % self.partitions]
+                    shares[runs::share_of(run.key_hash, self.order.share.of * self.threads)
+                        % self.threads]
                         .push(run);
                 }
                 next = parts.try_next().await?;
             }
             let complete_before = next.as_ref().map(|part| part.earliest).or(end);
             // A partition that has gone, such as under a limit, wants no more.
-            for (place, runs) in places.into_iter().zip(shares) {
-                if let Ok(place) = place {
+            for (number, (place, runs)) in places.into_iter().zip(shares).enumerate() {
+                if let Some(place) =
+                    place.ok().filter(|_| number < self.threads || complete_before.is_none())
+                {
                     place.send(Ok(Slice { runs, complete_before }));
                 }
             }
@@ -178,21 +185,19 @@ impl Sweep {
     }
 
     fn parts(self: Arc<Self>, reader: Arc<Partition>) -> impl Stream<Item = Result<Part>> {
-        let (fetcher, part_rows, threads) = (Arc::clone(&reader), self.part_rows, self.partitions);
+        let (fetcher, part_rows, threads) = (Arc::clone(&reader), self.part_rows, self.threads);
         let fetches =
             Arc::clone(&self).units(Arc::clone(&reader)).and_then(move |(earliest, unit)| {
                 ready(fetcher.fetch(unit).map(|step| step.map(move |it| (earliest, it))))
             });
-        let decodings = read_ahead(fetches, self.ahead_bytes as u64)
+        let decodings = read_ahead(fetches, &reader.reader, self.ahead_bytes as u64)
             .map_ok(move |(earliest, fetched)| {
                 stream::iter(fetched.split(part_rows)).map(move |part| Result::Ok((earliest, part)))
             })
             .try_flatten()
             .map_ok(move |(earliest, fetched): (i64, Fetched)| {
                 let (this, reader) = (Arc::clone(&self), Arc::clone(&reader));
-                joined(SpawnedTask::spawn(
-                    async move { this.decode(&reader, earliest, fetched).await },
-                ))
+                spawn(async move { this.decode(&reader, earliest, fetched).await })
             });
         decodings.try_buffered(threads)
     }
@@ -219,12 +224,15 @@ impl Sweep {
         let files = self.files.clone();
         // Even a file that is open already takes some work to prune, which one thread should not do.
         let openings = stream::iter(files).map(move |(_, file)| {
+            if file.copy.is_some() {
+                return Ok(reader.open(Piece::whole(&file)));
+            }
             let (reader, bytes) = (Arc::clone(&reader), opening_bytes(&file));
             let work = async move { reader.open(Piece::whole(&file)).finish().await };
             Ok(Step::Fetch { bytes, work: work.boxed() })
         });
         async_stream::try_stream! {
-            let mut opened = read_ahead(openings, OPEN_AHEAD_BYTES).boxed();
+            let mut opened = read_ahead(openings, &self.reader.reader, OPEN_AHEAD_BYTES).boxed();
             let (mut known, mut number) = (BTreeMap::new(), 0);
             while let Some(row_groups) = opened.try_next().await? {
                 for (index, row_group) in row_groups.into_iter().enumerate() {

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::Arc;
 
-use apiary_exec::scan::{Calculator, Gather, Runs, Vector, Vectors};
+use apiary_exec::scan::{Calculator, Gather, Runs, Vector, Vectors, series_batch_rows};
 use arrow::array::RecordBatch;
 use arrow::buffer::ScalarBuffer;
 use arrow::datatypes::{Schema, SchemaRef};
@@ -117,7 +117,7 @@ impl Buffer {
             window: Arc::clone(window),
             series_keys: calculator(&window.series, &input_schema)?,
             keys: Keys::new(window)?,
-            batch_rows: context.session_config().batch_size(),
+            batch_rows: series_batch_rows(context),
             numbers: numbers.transpose()?,
             states: Vec::new(),
             reached: Vec::new(),

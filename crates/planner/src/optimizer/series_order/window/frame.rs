@@ -83,6 +83,20 @@ impl Frame {
         of: Range<usize>,
     ) {
         let (before, all) = (frames.len(), partition.rows.clone());
+        // The commonest frames take one pass, with no branch that a row could not predict.
+        let moved = |row: usize, by: i64| {
+            (row as i64 + by).max(all.start as i64).min(all.end as i64) as usize
+        };
+        match (self.start, self.end) {
+            (Bound::Rows(first), Bound::Rows(last)) => {
+                let first = first.min(last + 1);
+                return frames.extend(of.map(|row| moved(row, first)..moved(row, last + 1)));
+            }
+            (Bound::Unbounded, Bound::Rows(last)) => {
+                return frames.extend(of.map(|row| all.start..moved(row, last + 1)));
+            }
+            _ => {}
+        }
         frames.resize(before + of.len(), all.clone());
         let frames = &mut frames[before..];
         self.end.place::<true>(frames.iter_mut().map(|it| &mut it.end), rows, &all, of.clone());
@@ -98,7 +112,7 @@ impl Bound {
     /// Sets the `edges` of the frames of the rows `of`, within the rows `all`. An end is exclusive.
     fn place<'a, const IS_END: bool>(
         self,
-        edges: impl Iterator<Item = &'a mut usize>,
+        edges: impl DoubleEndedIterator<Item = &'a mut usize>,
         rows: &Rows,
         all: &Range<usize>,
         of: Range<usize>,
@@ -118,15 +132,17 @@ impl Bound {
                 }
                 *place = edge;
             }),
-            Bound::Peers if IS_END => edges.zip(of).for_each(|(place, row)| {
-                edge = edge.max(row + 1);
-                while edge < all.end && rows.ties_with_previous(edge) {
-                    edge += 1;
-                }
-                *place = edge;
-            }),
+            Bound::Peers if IS_END => {
+                let ties = rows.ties();
+                edge = (of.end..all.end).find(|&row| !ties(row)).unwrap_or(all.end);
+                edges.rev().zip(of.rev()).for_each(|(place, row)| {
+                    *place = edge;
+                    edge = if row > all.start && ties(row) { edge } else { row };
+                });
+            }
             Bound::Peers => {
-                let is_first = |row: &usize| *row == all.start || !rows.ties_with_previous(*row);
+                let ties = rows.ties();
+                let is_first = |row: &usize| *row == all.start || !ties(*row);
                 edge = (all.start..=of.start).rfind(is_first).unwrap_or(edge);
                 edges.zip(of).for_each(|(place, row)| {
                     edge = if is_first(&row) { row } else { edge };

@@ -114,7 +114,7 @@ impl Evaluator {
     }
 
     fn number(&mut self, numbering: Numbering, rows: &Rows, partitions: &[&Partition]) -> ArrayRef {
-        let mut answers = Vec::with_capacity(rows.batch.rows);
+        let (mut answers, ties) = (Vec::with_capacity(rows.batch.rows), rows.ties());
         for partition in partitions {
             self.numbers.resize(self.numbers.len().max(partition.series + 1), (0, 0));
             let carried = &mut self.numbers[partition.series];
@@ -127,7 +127,7 @@ impl Evaluator {
             answers.extend(partition.due.clone().map(|row| {
                 count += 1;
                 number = match numbering {
-                    _ if count > 1 && rows.ties_with_previous(row) => number,
+                    _ if count > 1 && ties(row) => number,
                     Numbering::RowNumber | Numbering::Rank => count,
                     Numbering::DenseRank => number + 1,
                 };

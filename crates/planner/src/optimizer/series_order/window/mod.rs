@@ -55,7 +55,7 @@ pub use self::stretch::{Seam, Splits, Stretch};
 use apiary_dialect::functions::time::is_utc;
 use apiary_dialect::limits::limited_window;
 use apiary_exec::runtime::meter::Meter;
-use apiary_exec::scan::{Direction, Vector, VectorStream, Vectors};
+use apiary_exec::scan::{Direction, Vector, VectorStream, Vectors, series_batch_rows};
 
 use super::Plan;
 use crate::optimizer::fusion::vectors_of;
@@ -272,7 +272,7 @@ fn evaluate<E: Evaluation>(
 ) -> Splits {
     let meter = Meter::new(partition, context);
     let metrics = BaselineMetrics::new(metrics, partition);
-    let batch_rows = context.session_config().batch_size();
+    let batch_rows = series_batch_rows(context);
     let batches = async_stream::try_stream! {
         let mut unfinished = None;
         while let Some(step) = steps.try_next().await? {

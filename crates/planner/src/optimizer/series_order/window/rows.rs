@@ -91,11 +91,11 @@ impl Rows {
         Ok(Rows { batch, periods, instants, tie_breaks_differ })
     }
 
-    /// Whether `row`, which is not the first of its partition, is a peer of the one before.
+    /// Says whether a row, which is not the first of its partition, is a peer of the one before.
     #[inline]
-    pub(super) fn ties_with_previous(&self, row: usize) -> bool {
-        self.instants[row] == self.instants[row - 1]
-            && self.tie_breaks_differ.as_ref().is_none_or(|differ| !differ.value(row - 1))
+    pub(super) fn ties(&self) -> impl Fn(usize) -> bool {
+        let (instants, differ) = (&self.instants[..], self.tie_breaks_differ.as_ref());
+        move |row| instants[row] == instants[row - 1] && differ.is_none_or(|it| !it.value(row - 1))
     }
 
     /// The partitions of `series`, in order. Each series ends with one that is open, unless the
