@@ -151,6 +151,7 @@ pub(super) fn unpack(mut input: &[u8], count: usize, factor: u32) -> Option<Vec<
 
 impl Header {
     /// Turns distances into values. Arithmetic wraps, so it is right in any width that holds the values.
+    /// The distances must have been scaled as `narrow` scales the header's numbers, if it does.
     fn restore<T: ArrowNativeTypeOp>(
         &self,
         values: &mut [T],
@@ -166,7 +167,8 @@ impl Header {
             let end = start + frame.rows as usize;
             let (values, code) = (values.get_mut(start..end)?, narrow(frame.marker.into()));
             base = base.add_wrapping(narrow(frame.base));
-            let slope = self.slopes.get(number).map_or(T::ZERO, |&slope| narrow(slope));
+            let stored_slope = self.slopes.get(number).copied().unwrap_or(0);
+            let slope = narrow(stored_slope);
             if frame.marker != 0 {
                 let restored = |it: T| if it == code { marker } else { it.add_wrapping(base) };
                 values.iter_mut().for_each(|it| *it = restored(*it));
@@ -180,7 +182,7 @@ impl Header {
                 }
             }
             while let Some((row, value)) = exceptions.next_if(|(row, _)| *row < end) {
-                let rise = slope.mul_wrapping(narrow((row - start) as i64));
+                let rise = narrow(stored_slope.wrapping_mul((row - start) as i64));
                 values[row - start] = value.add_wrapping(rise);
             }
             start = end;

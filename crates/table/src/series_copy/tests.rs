@@ -131,3 +131,18 @@ fn hashes_are_those_that_stored_copies_were_sorted_by() {
         assert_eq!(series_hashes(&zero), [0x34c9_6acd]);
     }
 }
+
+#[test]
+fn whole_milliseconds_with_gaps_and_strays_come_back_under_every_model() {
+    use super::{numbers, packing};
+    for gap in [0, 400, 1 << 40] {
+        let stray = |row: i64| if row % 97 == 50 { 400 } else { row * row % 3 };
+        let millis = (0..3_000).map(|row| row * 1_000 + stray(row) + row / 700 * gap);
+        let (micros, data_type) = (Vec::from_iter(millis.map(|it| it * 1_000)), arrow::datatypes::DataType::Int64);
+        for model in packing::Model::ALL {
+            let mut packed = Vec::new();
+            numbers::encode(&micros, &[1_000, 3_000], (&data_type, model), &mut packed);
+            assert_eq!(numbers::decode(&packed, micros.len(), &data_type).unwrap(), micros);
+        }
+    }
+}

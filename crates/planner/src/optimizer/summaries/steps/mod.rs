@@ -28,7 +28,7 @@ use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, LogicalPlanBuil
 use self::condition::{Bounds, Condition};
 use super::lineage::{Above, mentions, table_column, with_input};
 use super::narrowing::{self, Searched};
-use super::report::{AMPLE_SAVING, ROW_BYTES, Tally};
+use super::report::{AMPLE_SAVING, ROW_BYTES};
 use super::series_times::{MOST_VALUES, SeriesTimes, series_among};
 use super::{Draft, Planner, Report, Rewritten};
 use crate::optimizer::Planning;
@@ -297,9 +297,8 @@ impl<'a> Steps<'a> {
             false => it.start..it.end - 1,
         });
         let rows = at(&with_neighbours, with_input(self.above.base, 0, given)?)?;
-        let (files, mut tally) = (trace.table.files_around(&trace.scan), Tally::default());
-        tally.whole("raw, on the days on which rollups allow a step".into(), files.count(), 0);
-        self.above.on(Some((rows, tally.report(trace.name()))))
+        let (files, why) = (trace.table.files_around(&trace.scan), "only the days on which rollups allow a step");
+        self.above.on(Some((rows, Report::all_raw(trace.name().as_str(), files.count(), why.into()))))
     }
 }
 
