@@ -153,3 +153,51 @@ pub(super) fn read_ahead<T: Send + 'static, S: Stream<Item = Result<Step<T>>> + 
         starter.await?;
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::atomic::{AtomicUsize, Ordering};
+
+    use apiary_bucket::Env;
+    use futures::stream;
+    use object_store::memory::InMemory;
+
+    use super::*;
+    use crate::runtime::DiskCache;
+
+    // With time paused, no read is given up just because the machine is busy.
+    #[tokio::test(start_paused = true)]
+    async fn reads_share_trips_and_each_is_given_what_the_disk_has_of_its_own() {
+        let dir = tempfile::tempdir().unwrap();
+        let config = DiskCache { dir: dir.path().to_owned(), size_bytes: 1 << 24 };
+        let reader = Reader::new(Arc::new(InMemory::new()), 1 << 24);
+        let reader = Arc::new(reader.with_disk(Some(config), &Env::system()));
+        let object = |number: u8| ScanFile::unchecked(number.to_string().into(), 1 << 20, 1);
+        let held = |number: u8| {
+            let chunks = [0..100, 500..600].map(|it| (it, vec![number; 100].into()));
+            Chunks::from_iter(chunks.into_iter().skip(usize::from(number % 3)))
+        };
+        let disk = reader.disk().unwrap();
+        for number in 0..200 {
+            held(number).into_iter().for_each(|it| disk.offer(&object(number), &it.0, it.1));
+        }
+        disk.until_written().await;
+
+        // All works of a trip are made before any is run.
+        let made = Arc::new(AtomicUsize::new(0));
+        let steps = (0..200).map(move |number| {
+            let made = Arc::clone(&made);
+            let work = move |found| {
+                made.fetch_add(1, Ordering::SeqCst);
+                async move { Ok((found, made.load(Ordering::SeqCst))) }.boxed()
+            };
+            let ranges = vec![0..100, 500..600];
+            Ok(Step::Read { object: object(number), ranges, work: Box::new(work) })
+        });
+        let results = read_ahead(stream::iter(steps), &reader, 1 << 20);
+        let (found, mut trips): (Vec<_>, Vec<_>) = results.try_collect().await.unwrap();
+        assert_eq!(found, Vec::from_iter((0..200).map(held)));
+        trips.dedup();
+        assert!(trips.len() <= 20, "{trips:?}");
+    }
+}

@@ -8,6 +8,8 @@
 //! projections and joins to small tables, all of which give the same rows each time.
 
 use apiary_exec::scan::estimate;
+use apiary_exec::tree::Walk;
+use datafusion::common::tree_node::Transformed;
 use datafusion::common::{Column, JoinType, Result};
 use datafusion::logical_expr::{Expr, Join, LogicalPlan, LogicalPlanBuilder, TableScan, ident};
 
@@ -160,6 +162,23 @@ pub(super) fn column_below(
         }
         _ => None,
     }
+}
+
+/// `expr`, which is over `rows`, in terms of their only input.
+pub(super) fn expr_below(rows: &LogicalPlan, expr: &Expr) -> Result<Expr> {
+    let inlined = expr.clone().transform_up(|expr| {
+        let index = expr.try_as_col().and_then(|it| rows.schema().maybe_index_of_column(it));
+        Ok(match (index, rows) {
+            (Some(index), LogicalPlan::Projection(it)) => {
+                Transformed::yes(it.expr[index].clone().unalias_nested().data)
+            }
+            (Some(index), LogicalPlan::SubqueryAlias(it)) => {
+                Transformed::yes(it.input.schema().qualified_field(index).into())
+            }
+            _ => Transformed::no(expr),
+        })
+    });
+    Ok(inlined?.data)
 }
 
 /// The input of `join` that reads the larger table, if the other reads only small ones and the join makes up no rows

@@ -23,7 +23,7 @@ use datafusion::logical_expr::{
     ident,
 };
 
-use super::column_origins::with_column;
+use super::column_origins::{expr_below, with_column};
 use super::repeating::{Repeating, as_integer, repeats};
 
 /// Two windows seldom have more keys between them.
@@ -101,7 +101,8 @@ fn lacking_key<'a>(
             }
         }
     }
-    let all_below = |all: Vec<Expr>| all.iter().map(|it| below(rows, it)).collect::<Result<_>>();
+    let all_below =
+        |all: Vec<Expr>| all.iter().map(|it| expr_below(rows, it)).collect::<Result<_>>();
     lacking_key(input, all_below(groups)?, all_below(fixed)?, repeating)
 }
 
@@ -142,24 +143,7 @@ fn also_fixed(condition: &Expr, schema: &DFSchema) -> Option<Expr> {
 /// Whether `key` has one value in all of `rows`.
 fn is_fixed(key: &Expr, rows: &LogicalPlan) -> Result<bool> {
     let Some(input) = only_input(rows) else { return Ok(false) };
-    Ok(fixed_by(rows).contains(key) || is_fixed(&below(rows, key)?, input)?)
-}
-
-/// `expr`, which is over `rows`, in terms of their [input](only_input).
-fn below(rows: &LogicalPlan, expr: &Expr) -> Result<Expr> {
-    let inlined = expr.clone().transform_up(|expr| {
-        let index = expr.try_as_col().and_then(|it| rows.schema().maybe_index_of_column(it));
-        Ok(match (index, rows) {
-            (Some(index), LogicalPlan::Projection(it)) => {
-                Transformed::yes(it.expr[index].clone().unalias_nested().data)
-            }
-            (Some(index), LogicalPlan::SubqueryAlias(it)) => {
-                Transformed::yes(it.input.schema().qualified_field(index).into())
-            }
-            _ => Transformed::no(expr),
-        })
-    });
-    Ok(inlined?.data)
+    Ok(fixed_by(rows).contains(key) || is_fixed(&expr_below(rows, key)?, input)?)
 }
 
 /// `window` with one more column of this `name`, which takes the place of its `key`.

@@ -138,7 +138,8 @@ fn whole_milliseconds_with_gaps_and_strays_come_back_under_every_model() {
     for gap in [0, 400, 1 << 40] {
         let stray = |row: i64| if row % 97 == 50 { 400 } else { row * row % 3 };
         let millis = (0..3_000).map(|row| row * 1_000 + stray(row) + row / 700 * gap);
-        let (micros, data_type) = (Vec::from_iter(millis.map(|it| it * 1_000)), arrow::datatypes::DataType::Int64);
+        let (micros, data_type) =
+            (Vec::from_iter(millis.map(|it| it * 1_000)), arrow::datatypes::DataType::Int64);
         for model in packing::Model::ALL {
             let mut packed = Vec::new();
             numbers::encode(&micros, &[1_000, 3_000], (&data_type, model), &mut packed);

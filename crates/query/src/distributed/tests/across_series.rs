@@ -279,10 +279,10 @@ async fn readers_that_share_a_key_need_no_shuffle_of_their_own() {
 async fn rows_that_are_read_twice_in_order_are_not_taken_for_whole() {
     let mut rig = rig_of(files()).await;
     let sizes = Sizes { speeds: speeds(0, false), direct_tasks: 8, ..sizes(0) };
-    let m = "SELECT sensor, id, sum(x::double) OVER (PARTITION BY sensor ORDER BY id) AS x FROM t WHERE id % 97 = 0";
+    let m = "SELECT id, sum(x::double) OVER (ORDER BY id) AS x FROM t WHERE id % 97 = 0";
     for readers in [
-        "SELECT count(*), sum(a.x) FROM m a JOIN m b USING (sensor, id)",
-        "SELECT count(*), sum(x) FROM (SELECT * FROM m UNION ALL SELECT * FROM m)",
+        "SELECT count(*), sum(a.x) FROM m a JOIN m b USING (id)",
+        "SELECT count(*), sum(a.x) FROM m a FULL JOIN m b ON a.id = b.id AND a.x > 1e6",
     ] {
         let sql = format!("WITH m AS ({m}) {readers}");
         let text = &plans_that_agree(&mut rig, &sql, std::slice::from_ref(&sizes)).await[0];
@@ -312,4 +312,48 @@ async fn a_merge_join_finds_whether_a_time_has_a_match() {
         );
         plans_that_agree(&mut rig, &sql, &[sizes(0)]).await;
     }
+}
+
+/// Rows of one time may come in any order, unless their `id` decides.
+fn total_of_steps(rng: &mut ChaCha8Rng) -> String {
+    let (rows, way) = (some_rows(rng), pick(rng, &["", "", "DESC"]));
+    let keys = pick(rng, &["sensor", "sensor", "field, sensor", "sensor, date_trunc('week', ts)"]);
+    let w = format!("OVER (PARTITION BY {keys} ORDER BY ts {way}");
+    let step = pick(
+        rng,
+        &[
+            &format!("greatest(x - lag(x) {w}, id), 0)"),
+            &format!("coalesce(lag(y) {w}, id), -1)"),
+            &format!("id - lag(id) {w}, id) + lag(y) {w}, id)"),
+        ],
+    );
+    let total = pick(rng, &["sum", "sum", "count", "max"]);
+    let frame = pick(rng, &["", ", id ROWS UNBOUNDED PRECEDING"]);
+    format!(
+        "SELECT count(so_far), sum(id % 101 * so_far), sum(step) FROM
+           (SELECT id, step, {total}(step) {w} {frame}) AS so_far FROM
+             (SELECT *, {step} AS step FROM (SELECT *, nullif(x % 3, 0) AS y FROM {rows})))"
+    )
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn generated_running_totals_of_steps_agree() {
+    let plans = check_with(files(), total_of_steps, vary).await;
+    let are_on_tiles = |it: &&String| it.contains("__neighbour_") && !it.contains("Some series to");
+    assert!(plans.iter().filter(are_on_tiles).count() * 2 >= plans.len());
+}
+
+/// Whatever the order of rows that tie, the steps so far add up to the difference from the first row.
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn both_passes_have_rows_that_tie_in_one_order() {
+    let rig = rig_of(files()).await;
+    let w = "OVER (PARTITION BY sensor ORDER BY ts";
+    let sql = format!(
+        "SELECT max(firsts) FROM (SELECT count(DISTINCT x - so_far) AS firsts FROM
+           (SELECT sensor, x, sum(step) {w}, x ROWS UNBOUNDED PRECEDING) AS so_far FROM
+             (SELECT sensor, ts, x, x - lag(x) {w}) AS step FROM t)) GROUP BY sensor)"
+    );
+    let plan = rig.plan(&sql, Sizes { approach: TWO_PASSES, ..sizes(0) }).await.unwrap();
+    assert!(plan.explain(&rig.context()).await.unwrap().contains("__neighbour_"));
+    assert_eq!(rig.answer(&plan, &rig.run(&plan).await.unwrap()).await.unwrap(), [["1"]]);
 }

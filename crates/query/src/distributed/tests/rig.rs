@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use apiary_bucket::Bucket;
 use apiary_bucket::sim::{Profile, SimStore};
-use apiary_dialect::session;
+use apiary_dialect::{passes, session};
 use apiary_exec::scan::Reader;
 use apiary_lab::Answer;
 use apiary_planner::catalog::PinnedTable;
@@ -45,7 +45,8 @@ pub(super) struct Rig {
     pub batch_rows: usize,
     /// Whether plans are put through the rewrites that make them read less.
     pub is_refined: bool,
-    pub search_above: SearchAbove,
+    /// Whether the node that takes a query then searches the summaries, however small the table is.
+    pub searches: bool,
     /// Of the tables that are added from now on.
     pub options: BTreeMap<String, String>,
     tables: BTreeMap<String, Snapshot>,
@@ -98,7 +99,7 @@ impl Rig {
             taken_over: None,
             batch_rows: 8_192,
             is_refined: false,
-            search_above: SearchAbove::default(),
+            searches: false,
             options: BTreeMap::new(),
             tables: BTreeMap::new(),
         }
@@ -200,7 +201,6 @@ impl Rig {
     fn worker(&self) -> SessionState {
         let reader = Arc::new(Reader::new(self.bucket.object_store(), 0));
         let config = session::config(3).with_batch_size(self.batch_rows);
-        let config = config.with_extension(Arc::new(self.search_above));
         session::state(config.with_extension(reader), Arc::clone(&self.runtime))
     }
 
@@ -246,7 +246,13 @@ impl Rig {
     }
 
     pub(super) async fn plan(&self, sql: &str, sizes: Sizes) -> Result<StagedPlan> {
-        let (planning, id) = (self.planning(), self.store.env().random_u64());
+        let (mut planning, id) = (self.planning(), self.store.env().random_u64());
+        if self.searches {
+            let state = &mut planning.state;
+            state.config_mut().set_extension(Arc::new(SearchAbove(0)));
+            let query = passes::statement_to_plan(state, parse(sql, &Default::default())?).await?;
+            planning.refine(planning.state.optimize(&query)?).await?;
+        }
         let sent = StagedPlan::with_sizes(&planning, sql, sizes, id).await?.encode();
         self.with_tables(StagedPlan::decode(&sent)?).await
     }

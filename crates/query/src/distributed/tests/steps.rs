@@ -3,7 +3,6 @@
 use std::sync::Arc;
 
 use apiary_lab::queries::random;
-use apiary_planner::optimizer::summaries::SearchAbove;
 use arrow::array::{ArrayRef, Float64Array, Int64Array, RecordBatch, TimestampMicrosecondArray};
 use rand::SeedableRng;
 use rand::seq::IndexedRandom;
@@ -76,7 +75,7 @@ async fn rig() -> Rig {
     let sorted = [2..50, 50..96, 96..144].into_iter().zip(0..);
     let sorted = sorted.map(|(hours, number)| readings(number, hours, FILE_ROWS + 4_000));
     let mut rig = rig_of([sorted.collect(), vec![readings(4, 1..146, 3_000)]]).await;
-    (rig.is_refined, rig.search_above) = (true, SearchAbove(0));
+    (rig.is_refined, rig.searches) = (true, true);
     rig
 }
 

@@ -153,7 +153,8 @@ impl<'a> Steps<'a> {
             return Ok(false);
         };
         let has_codes = table_column(&reading).is_some_and(|name| {
-            manifest.bands.get(name).is_some_and(|it| !it.outlying().is_empty())
+            let mut bands = manifest.bands.get(name).into_iter().flat_map(|it| it.outlying());
+            bands.any(|it| it.0.value() == it.1.value() && it.0.value().is_finite())
                 && !trace.filters.iter().any(|it| mentions(it, name))
         });
         // The other metrics of a narrow table look like error codes.
@@ -297,8 +298,10 @@ impl<'a> Steps<'a> {
             false => it.start..it.end - 1,
         });
         let rows = at(&with_neighbours, with_input(self.above.base, 0, given)?)?;
-        let (files, why) = (trace.table.files_around(&trace.scan), "only the days on which rollups allow a step");
-        self.above.on(Some((rows, Report::all_raw(trace.name().as_str(), files.count(), why.into()))))
+        let (files, why) =
+            (trace.table.files_around(&trace.scan), "only the days on which rollups allow a step");
+        self.above
+            .on(Some((rows, Report::all_raw(trace.name().as_str(), files.count(), why.into()))))
     }
 }
 

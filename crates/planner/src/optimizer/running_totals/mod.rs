@@ -16,7 +16,9 @@
 //!
 //! This is for tasks, whose cards hold some days of some series. Reading those twice costs far less than
 //! downloading whole series. A window that begins again each local day, or each week or month, is carried in
-//! the same way within each of those.
+//! the same way within each of those. What is added up may depend on each row's [`neighbours`].
+
+mod neighbours;
 
 use apiary_dialect::session::optimize_again;
 use apiary_exec::tree::Walk;
@@ -30,6 +32,7 @@ use datafusion::logical_expr::{
     WindowFrameBound, WindowFrameUnits, cast, ident, lit, when,
 };
 
+use self::neighbours::Neighbours;
 use super::column_origins::table_columns;
 use super::series_order::bucket_of;
 use super::window_totals::bucket_micros;
@@ -176,10 +179,14 @@ impl Carry {
 }
 
 fn by_days(state: &SessionState, window: &Window) -> Result<Option<LogicalPlan>> {
-    let (input, columns) = (LogicalPlan::clone(&window.input), window.input.schema().columns());
+    let (neighbours, columns) = (Neighbours::of(&window.input), window.input.schema().columns());
+    let input = neighbours.as_ref().map_or(&*window.input, Neighbours::input).clone();
+    let inline = |expr: Expr| neighbours.as_ref().map_or(Ok(expr.clone()), |it| it.inline(expr));
     let results = &window.schema.fields()[columns.len()..];
     let calls = window.window_expr.iter().zip(results).map(|(call, result)| {
-        let Expr::WindowFunction(call) = call.clone().unalias_nested().data else { return None };
+        let Expr::WindowFunction(call) = inline(call.clone().unalias_nested().data).ok()? else {
+            return None;
+        };
         Some((Carry::of(&call, result.data_type())?, *call))
     });
     let Some(calls) = calls.collect::<Option<Vec<_>>>() else { return Ok(None) };
@@ -189,6 +196,7 @@ fn by_days(state: &SessionState, window: &Window) -> Result<Option<LogicalPlan>>
         |it: &WindowFunction| (&it.params.partition_by, &it.params.order_by) == (series, order);
     if !calls.iter().all(|(_, call)| is_alike(call))
         || order.iter().any(|it| it.expr.is_volatile())
+        || neighbours.as_ref().is_some_and(|it| !it.goes_with(first))
         || !is_worth_carrying(state, &input, series, order)?
     {
         return Ok(None);
@@ -196,11 +204,20 @@ fn by_days(state: &SessionState, window: &Window) -> Result<Option<LogicalPlan>>
 
     // The number of input columns tells this window's names from those of one below it.
     let name = |what: &str, index: usize| format!("__running_{}_{what}_{index}", columns.len());
-    let day = state.udf("date_trunc")?.call(vec![lit("day"), order[0].expr.clone()]);
-    let keys = [&series[..], &[day]].concat();
+    let day = |time| Result::<_>::Ok(state.udf("date_trunc")?.call(vec![lit("day"), time]));
+    let keys = [&series[..], &[day(order[0].expr.clone())?]].concat();
     let key_columns = Vec::from_iter((0..keys.len()).map(|it| ident(name("key", it))));
     let (mut totals, mut before, mut today) = (Vec::new(), Vec::new(), Vec::new());
-    let mut outputs = Vec::from_iter(columns.iter().cloned().map(Expr::Column));
+    let mut outputs = Vec::new();
+    for column in &columns {
+        let (output, Column { relation, name, .. }) = (inline(column.clone().into())?, column);
+        let is_itself = output.try_as_col() == Some(column);
+        outputs.push(if is_itself {
+            output
+        } else {
+            output.alias_qualified(relation.clone(), name)
+        });
+    }
     for (number, ((carry, call), result)) in calls.iter().zip(results).enumerate() {
         let [total_name, before_name, today_name] =
             ["total", "before", "today"].map(|it| name(it, number));
@@ -216,19 +233,27 @@ fn by_days(state: &SessionState, window: &Window) -> Result<Option<LogicalPlan>>
     }
     let groups =
         keys.iter().enumerate().map(|(number, key)| key.clone().alias(name("key", number)));
-    let carried =
-        LogicalPlanBuilder::from(input.clone()).aggregate(groups, totals)?.window(before)?;
-    let rows = LogicalPlanBuilder::from(input).window(today)?;
-    let own_keys = Vec::from_iter((0..keys.len()).map(|it| Column::from_name(name("own", it))));
-    let named = keys.into_iter().zip(&own_keys).map(|(key, own)| key.alias(own.name()));
-    let with_keys = rows.schema().columns().into_iter().map(Expr::Column).chain(named);
-    let rows = rows.project(Vec::from_iter(with_keys))?.build()?;
-
-    let column = |key: &Expr| key.try_as_col().cloned();
-    let on = (Vec::from_iter(key_columns.iter().filter_map(column)), own_keys);
-    let joined =
-        carried.join_detailed(rows, JoinType::Inner, on, None, NullEquality::NullEqualsNull)?;
-    joined.project(outputs)?.build().map(Some)
+    let (whole, entries) = match &neighbours {
+        Some(neighbours) => neighbours.with_entries(state, day)?,
+        None => (input.clone().into(), Vec::new()),
+    };
+    let carried = whole.aggregate(groups, totals.into_iter().chain(entries))?.window(before)?;
+    let with_carried = |rows: LogicalPlanBuilder| {
+        let own_keys = Vec::from_iter((0..keys.len()).map(|it| Column::from_name(name("own", it))));
+        let named = keys.iter().zip(&own_keys).map(|(key, own)| key.clone().alias(own.name()));
+        let with_keys = rows.schema().columns().into_iter().map(Expr::Column).chain(named);
+        let rows = rows.project(Vec::from_iter(with_keys))?.build()?;
+        let column = |key: &Expr| key.try_as_col().cloned();
+        let on = (Vec::from_iter(key_columns.iter().filter_map(column)), own_keys);
+        carried.join_detailed(rows, JoinType::Inner, on, None, NullEquality::NullEqualsNull)
+    };
+    let rows = match &neighbours {
+        Some(neighbours) => {
+            neighbours.within_days(with_carried(input.into())?, &keys)?.window(today)?
+        }
+        None => with_carried(LogicalPlanBuilder::from(input).window(today)?)?,
+    };
+    rows.project(outputs)?.build().map(Some)
 }
 
 /// Whether `order` begins with the time of a table that has some days of copies, and `keys` are its series columns
