@@ -132,22 +132,26 @@ pub(super) fn unpack_keys(mut input: &[u8], count: usize, marker: u32) -> Option
     Some(keys)
 }
 
-/// The `count` values that were packed without a marker.
-pub(super) fn unpack(mut input: &[u8], count: usize) -> Option<Vec<i64>> {
+/// The `count` values that were packed without a marker, each times `factor`. Multiplying the distances as they are widened
+/// takes no pass of its own.
+pub(super) fn unpack(mut input: &[u8], count: usize, factor: u32) -> Option<Vec<i64>> {
     let header: Header = take(&mut input)?;
-    let low = unpack_bits(&mut input, count)?;
+    let (low, scaled) = (unpack_bits(&mut input, count)?, |it: i64| it.wrapping_mul(factor.into()));
     let mut values: Vec<i64> = if header.is_wide {
         let high = unpack_bits(&mut input, count)?;
-        low.iter().zip(&high).map(|(&low, &high)| i64::from(low) | i64::from(high) << 32).collect()
+        let wide =
+            low.iter().zip(&high).map(|(&low, &high)| i64::from(low) | i64::from(high) << 32);
+        if factor == 1 { wide.collect() } else { wide.map(scaled).collect() }
     } else {
-        low.iter().map(|&low| low.into()).collect()
+        low.iter().map(|&low| (u64::from(low) * u64::from(factor)) as i64).collect()
     };
-    header.restore(&mut values, 0, |number| number)?;
+    header.restore(&mut values, 0, scaled)?;
     Some(values)
 }
 
 impl Header {
     /// Turns distances into values. Arithmetic wraps, so it is right in any width that holds the values.
+    /// The distances must have been scaled as `narrow` scales the header's numbers, if it does.
     fn restore<T: ArrowNativeTypeOp>(
         &self,
         values: &mut [T],
@@ -163,7 +167,8 @@ impl Header {
             let end = start + frame.rows as usize;
             let (values, code) = (values.get_mut(start..end)?, narrow(frame.marker.into()));
             base = base.add_wrapping(narrow(frame.base));
-            let slope = self.slopes.get(number).map_or(T::ZERO, |&slope| narrow(slope));
+            let stored_slope = self.slopes.get(number).copied().unwrap_or(0);
+            let slope = narrow(stored_slope);
             if frame.marker != 0 {
                 let restored = |it: T| if it == code { marker } else { it.add_wrapping(base) };
                 values.iter_mut().for_each(|it| *it = restored(*it));
@@ -177,7 +182,7 @@ impl Header {
                 }
             }
             while let Some((row, value)) = exceptions.next_if(|(row, _)| *row < end) {
-                let rise = slope.mul_wrapping(narrow((row - start) as i64));
+                let rise = narrow(stored_slope.wrapping_mul((row - start) as i64));
                 values[row - start] = value.add_wrapping(rise);
             }
             start = end;

@@ -5,11 +5,12 @@ use std::sync::Arc;
 
 use apiary_bucket::Bucket;
 use apiary_bucket::sim::{Profile, SimStore};
-use apiary_dialect::session;
+use apiary_dialect::{passes, session};
 use apiary_exec::scan::Reader;
 use apiary_lab::Answer;
 use apiary_planner::catalog::PinnedTable;
 use apiary_planner::optimizer::Planning;
+use apiary_planner::optimizer::summaries::SearchAbove;
 use apiary_swarm::jobs::Part;
 use apiary_swarm::{Member, MemberConfig};
 use apiary_table::{Snapshot, SortedFile, TableName, Tables};
@@ -44,6 +45,8 @@ pub(super) struct Rig {
     pub batch_rows: usize,
     /// Whether plans are put through the rewrites that make them read less.
     pub is_refined: bool,
+    /// Whether the node that takes a query then searches the summaries, however small the table is.
+    pub searches: bool,
     /// Of the tables that are added from now on.
     pub options: BTreeMap<String, String>,
     tables: BTreeMap<String, Snapshot>,
@@ -96,6 +99,7 @@ impl Rig {
             taken_over: None,
             batch_rows: 8_192,
             is_refined: false,
+            searches: false,
             options: BTreeMap::new(),
             tables: BTreeMap::new(),
         }
@@ -242,7 +246,13 @@ impl Rig {
     }
 
     pub(super) async fn plan(&self, sql: &str, sizes: Sizes) -> Result<StagedPlan> {
-        let (planning, id) = (self.planning(), self.store.env().random_u64());
+        let (mut planning, id) = (self.planning(), self.store.env().random_u64());
+        if self.searches {
+            let state = &mut planning.state;
+            state.config_mut().set_extension(Arc::new(SearchAbove(0)));
+            let query = passes::statement_to_plan(state, parse(sql, &Default::default())?).await?;
+            planning.refine(planning.state.optimize(&query)?).await?;
+        }
         let sent = StagedPlan::with_sizes(&planning, sql, sizes, id).await?.encode();
         self.with_tables(StagedPlan::decode(&sent)?).await
     }
