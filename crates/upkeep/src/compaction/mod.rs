@@ -125,7 +125,8 @@ impl Compactor {
         };
         let (due, is_tidy) = env.compute(plan).await;
         let mut heavy = desk.tail.begin(self, snapshot, due, desk.heavy.is_some());
-        let is_rushed = desk.tail.is_rushed() && !merger.is_wide(snapshot.definition());
+        let may_overlap = desk.tail.is_sound() && !merger.is_wide(snapshot.definition());
+        let is_rushed = may_overlap && desk.tail.is_rushed();
         if desk.heavy.is_none() && !heavy.is_empty() {
             heavy.truncate(self.crew.capacity());
             desk.taken = heavy.iter().flat_map(|merge| merge.inputs.clone()).collect();
@@ -137,7 +138,7 @@ impl Compactor {
             let clear = clear(backlog, is_shared, self.crew.clone(), merger.clone());
             desk.heavy = Some(bucket.spawn(clear));
         }
-        if !is_rushed {
+        if !(is_rushed || may_overlap && snapshot.is_steadily_written()) {
             desk.tail.finish_here().await?.into_iter().for_each(|it| desk.note(it, env.now()));
         }
         Ok(match is_tidy && desk.heavy.is_none() && desk.tail.is_idle() {

@@ -1,8 +1,8 @@
 //! Keeping a table's tail of new files short, however fast they come.
 //!
-//! A light merge spends seconds waiting for the store and for its commit. At a few files a second a round can wait
-//! for that. In a *rush* it does not, and the next round begins merges of the files that have come meanwhile. Those
-//! for which this node's link has no room are *dealt* to the swarm, without waiting for any earlier job.
+//! A light merge spends seconds waiting for the store and for its commit. Every look-up reads the files that come
+//! meanwhile, so the round of a table that is written steadily does not wait, and the next begins merges of those. In a *rush*, the
+//! merges for which this node's link has no room are *dealt* to the swarm, without waiting for any earlier job.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -50,7 +50,10 @@ impl Tail {
 
     pub(super) fn is_rushed(&self) -> bool {
         self.merges().map(|it| it.inputs.len()).sum::<usize>() >= INPUTS_OF_A_RUSH
-            && !self.is_failing
+    }
+
+    pub(super) fn is_sound(&self) -> bool {
+        !self.is_failing
     }
 
     pub(super) fn inputs(&self) -> BTreeSet<String> {

@@ -1,7 +1,9 @@
 //! Writers whose every batch is a file. `--nocapture` prints the figures.
 
+use std::ops::Range;
 use std::time::Duration;
 
+use apiary_bucket::Verb;
 use apiary_bucket::sim::{Profile, SimStore};
 use futures::future::join_all;
 use tokio::time::sleep;
@@ -45,4 +47,33 @@ async fn sixty_files_a_second_leave_a_tail_of_a_few_seconds() {
     assert!(files.iter().any(|&it| it > WRITERS as usize), "the batches were not files");
     assert!(files[files.len() / 2..].iter().all(|&it| it < 400), "{files:?}");
     assert_eq!(watchers[0].snapshot().await.rows(), (WRITERS * SECONDS * ROWS) as u64);
+}
+
+#[tokio::test(start_paused = true)]
+async fn new_files_are_merged_while_an_earlier_merge_is_slow() {
+    let (store, writers) = farm(1, Profile::rural(), 1, SENSOR_DATA).await;
+    let tender = board(&store).await;
+    let write = async |batches: Range<i64>| {
+        let each = batches.clone().map(async |batch| {
+            sleep(seconds((batch - batches.start) as u64) / 3).await;
+            let time = |id| Some(SPRING + id * SECOND / 300);
+            writers[0].write(&rows_at(batch * 100..(batch + 1) * 100, time)).await
+        });
+        join_all(each).await
+    };
+    write(0..240).await;
+    let mut slow = None;
+    tender.link.hold_back(move |verb, key| {
+        verb == Verb::Put && key.contains("/data/") && slow.get_or_insert(key.to_owned()) == key
+    });
+    let merged_rows = async || {
+        let snapshot = writers[0].snapshot().await;
+        let merged =
+            snapshot.files().filter(|it| it.sorted_layout(snapshot.definition()).is_some());
+        merged.map(|it| it.rows).sum::<u64>()
+    };
+    write(240..261).await;
+    let before = merged_rows().await;
+    write(261..288).await;
+    assert!(before > 20_000 && merged_rows().await > before);
 }
