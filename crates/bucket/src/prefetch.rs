@@ -7,6 +7,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::{BoxFuture, Shared};
 
+use crate::backend::clamp;
 use crate::bucket::Traffic;
 use crate::{Bucket, Object};
 
@@ -22,7 +23,20 @@ pub(crate) struct Prefetched {
     /// By the keys that were announced lately.
     announced: BTreeMap<String, Announced>,
     /// By key, start and end.
-    read_ahead: BTreeMap<(String, u64, u64), Request>,
+    read_ahead: BTreeMap<(String, u64, u64), ReadAhead>,
+}
+
+#[derive(Debug)]
+struct ReadAhead {
+    request: Request,
+    ranges_read: Vec<Range<u64>>,
+}
+
+impl ReadAhead {
+    /// If so it is not given again, since whoever asks may have found it garbled.
+    fn has_given(&self, range: &Range<u64>) -> bool {
+        self.request.peek().is_some() && self.ranges_read.contains(range)
+    }
 }
 
 #[derive(Debug)]
@@ -40,7 +54,7 @@ impl Announced {
 
 impl Bucket {
     /// The same bucket, for a reader that may be stopped at any moment in favour of one that wants the same ranges.
-    /// Each read goes on for a few seconds without its caller, and answers the next read of its range.
+    /// Each read goes on for a few seconds without its caller, and answers the next read of any range within it.
     #[must_use]
     pub fn reading_ahead(&self) -> Bucket {
         Bucket { traffic: Traffic::Ahead, ..self.clone() }
@@ -53,28 +67,46 @@ impl Bucket {
         }
     }
 
-    /// Starts such a read if this handle is [reading ahead](Bucket::reading_ahead), and otherwise takes one over.
-    pub(crate) fn read_ahead_of(&self, key: &str, range: &Range<u64>) -> Option<Request> {
+    /// Joins such a read that has all of `range`. If there is none, a handle that is [reading ahead](Bucket::reading_ahead) starts one.
+    pub(crate) fn read_ahead_of(
+        &self,
+        key: &str,
+        range: &Range<u64>,
+    ) -> Option<impl Future<Output = Option<Object>> + use<>> {
+        let (start, request) = self.join_or_start(key, range)?;
+        let wanted = range.start - start..range.end.saturating_sub(start);
+        Some(request.map(|part| {
+            let Range { start, end } = clamp(Some(wanted), part.as_ref()?.bytes.len() as u64);
+            part.map(|it| Object { bytes: it.bytes.slice(start as usize..end as usize), ..it })
+        }))
+    }
+
+    /// That read, and where it starts.
+    fn join_or_start(&self, key: &str, range: &Range<u64>) -> Option<(u64, Request)> {
         let reads = &mut self.prefetched().lock().read_ahead;
-        let name = (key.to_owned(), range.start, range.end);
-        if !matches!(self.traffic, Traffic::Ahead) {
-            return reads.remove(&name);
+        let is_ahead = matches!(self.traffic, Traffic::Ahead);
+        let name_from = |start, end| (key.to_owned(), start, end);
+        let earlier = reads.range_mut(name_from(0, 0)..=name_from(range.start, u64::MAX));
+        let mut around = earlier.filter(|((_, _, end), _)| range.end <= *end);
+        if let Some(((_, start, _), read)) = around.find(|(_, it)| !it.has_given(range)) {
+            read.ranges_read.extend((!is_ahead).then(|| range.clone()));
+            return Some((*start, read.request.clone()));
         }
-        if let Some(request) = reads.get(&name) {
-            return Some(request.clone());
-        }
+        is_ahead.then_some(())?;
+        reads.retain(|&(_, start, end), it| !it.has_given(&(start..end)));
+        let name = name_from(range.start, range.end);
         let lengths = reads.keys().chain([&name]).map(|(_, start, end)| end.saturating_sub(*start));
         (lengths.fold(0, u64::saturating_add) <= MOST_AHEAD_BYTES).then_some(())?;
-        let (bucket, key, range) = (self.clone(), key.to_owned(), range.clone());
-        let fetch = async move { bucket.download(&key, Some(range)).await.ok()? };
+        let (bucket, key, its_range) = (self.clone(), key.to_owned(), range.clone());
+        let fetch = async move { bucket.download(&key, Some(its_range)).await.ok()? };
         let (bucket, request) = (self.clone(), self.spawn(fetch).boxed().shared());
-        reads.insert(name.clone(), request.clone());
+        reads.insert(name.clone(), ReadAhead { request: request.clone(), ranges_read: Vec::new() });
         let expire = async move {
             bucket.env().sleep(KEPT_FOR).await;
             bucket.prefetched().lock().read_ahead.remove(&name);
         };
         self.spawn(expire).detach();
-        Some(request)
+        Some((range.start, request))
     }
 
     /// Starts to fetch the objects at `keys`, which never change but need not exist. Reads of their ranges

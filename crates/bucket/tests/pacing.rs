@@ -353,6 +353,20 @@ async fn a_read_ahead_outlives_its_caller_and_answers_one_later_read() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_read_ahead_answers_all_who_wait_for_any_part_of_it() {
+    let bucket = SimStore::new(0, Profile::near()).connect().0;
+    bucket.put("data", "abcdef".into()).await.unwrap();
+    bucket.start_reading("data", &(1..9));
+    let read = async |range| bucket.get_range("data", range).await.unwrap().unwrap().bytes;
+    let parts = join_all([1..9, 1..9, 2..4, 5..8, 7..9].map(read)).await;
+    assert_eq!(parts, ["bcdef", "bcdef", "cd", "f", ""]);
+    assert_eq!(bucket.usage().gets, 1);
+    // The first is not within it, and whoever asks for the second again may have found it garbled.
+    assert_eq!(join_all([0..2, 2..4].map(read)).await, ["ab", "cd"]);
+    assert_eq!(bucket.usage().gets, 3);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_prefetched_object_that_was_read_ahead_still_answers_one_later_read() {
     let bucket = SimStore::new(0, Profile::near()).connect().0;
     bucket.put("data", "abcdef".into()).await.unwrap();
