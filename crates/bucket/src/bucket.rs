@@ -41,6 +41,7 @@ const BUSY_ROUNDS: u32 = 15;
 /// S3 counts each key of a deletion against the 3,500 writes that it takes in a second.
 const KEYS_PER_DELETION: usize = 250;
 
+const TRIPLED_READS_AT_ONCE: usize = 3;
 /// A larger burst of urgent reads waits for the link more than for the store, and copies would slow it.
 const DOUBLED_READS_AT_ONCE: usize = 48;
 const EARLY_HEDGES_AT_ONCE: usize = 64;
@@ -75,6 +76,8 @@ pub(crate) enum Traffic {
     Ordinary,
     Unhurried,
     Urgent,
+    /// Urgent, with [a round to spare](Bucket::soon).
+    Soon,
     /// Urgent, and [for a later reader](Bucket::reading_ahead).
     Ahead,
     /// [Copied early](Bucket::pressing), and never held back.
@@ -116,7 +119,8 @@ pub(crate) struct Shared {
     pub(crate) timings: Mutex<Timings>,
     pub(crate) backpressure: Backpressure,
     pub(crate) pacer: Arc<Pacer>,
-    /// Permits for the urgent reads that may be sent twice at once, and for those that may be copied early.
+    /// Permits for the urgent reads that may be sent three times or twice at once, and for those that may be copied early.
+    pub(crate) tripled_reads: Semaphore,
     pub(crate) doubled_reads: Semaphore,
     pub(crate) early_hedges: Semaphore,
     /// What its unpaced reads have asked for and not yet received.
@@ -161,6 +165,7 @@ impl Bucket {
             backend: Box::new(backend),
             backpressure: Backpressure::new(clock.clone()),
             pacer: Arc::new(Pacer::new(clock.clone())),
+            tripled_reads: Semaphore::new(TRIPLED_READS_AT_ONCE),
             doubled_reads: Semaphore::new(DOUBLED_READS_AT_ONCE),
             early_hedges: Semaphore::new(EARLY_HEDGES_AT_ONCE),
             clock,
@@ -212,7 +217,7 @@ impl Bucket {
     }
 
     pub(crate) fn is_urgent(&self) -> bool {
-        matches!(self.traffic, Traffic::Urgent | Traffic::Ahead)
+        matches!(self.traffic, Traffic::Urgent | Traffic::Soon | Traffic::Ahead)
     }
 
     pub(crate) fn least_window_bytes(&self) -> u64 {
@@ -249,8 +254,16 @@ impl Bucket {
         Bucket { traffic: Traffic::Pressing, ..self.clone() }
     }
 
+    /// The same bucket, for urgent reads that are not needed until a round trip later. They are copied early but not sent
+    /// twice at once, and leave the connections that are open to those that are needed first.
+    #[must_use]
+    pub fn soon(&self) -> Bucket {
+        Bucket { traffic: Traffic::Soon, ..self.clone() }
+    }
+
     /// The same bucket, for polls that nearly always find nothing. A slow request is copied only once its
-    /// reply may have been lost, which on a store with a long tail takes a twelfth fewer requests.
+    /// reply may have been lost, which on a store with a long tail takes a twelfth fewer requests. If connections take long
+    /// to open, the polls keep a few open.
     #[must_use]
     pub fn unhurried(&self) -> Bucket {
         Bucket { traffic: Traffic::Unhurried, ..self.clone() }

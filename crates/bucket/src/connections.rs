@@ -1,11 +1,12 @@
 //! Which connection to the store a request goes on, and when connections are opened and closed.
 //!
 //! A connection carries one request at a time. A new one takes two round trips to open, and then sends only 14 kB in a
-//! round trip until TCP's window has grown. A board is asked so seldom that the store has closed all but one by then. So:
+//! round trip until TCP's window has grown. A board is asked so seldom that the store would have closed all by then. So:
 //!
+//! - A node's polls take turns on a few, which keeps those open for a query's first round.
 //! - Connections are [opened ahead](Pool::open_ahead) when a query arrives, while its first round is under way.
 //! - A request that finds none idle opens one, and takes whichever is ready first.
-//! - An early copy only takes one that nothing else wants.
+//! - An early copy only takes one that nothing else wants, and a read that has a round to spare waits for a new one.
 //! - A large read gets one that has carried as much before, and a small read leaves those alone.
 //! - If a thousand nodes each kept what their last burst opened, the store would run out of descriptors. So a node keeps
 //!   only [its share](Pool::keep), which are the widest, unless it has just had a query.
@@ -33,6 +34,8 @@ const SPARE_FOR: Duration = Duration::from_secs(1);
 const CLOSE_EVERY: Duration = Duration::from_millis(500);
 /// Until the node knows how many others there are.
 const KEPT_AT_FIRST: usize = 4;
+/// Polls keep up to this many open, which is enough for the first round of a query.
+const KEPT_BY_POLLS: usize = 8;
 /// How many are opened ahead of a process's first query, and of any.
 const FIRST_AHEAD: usize = 40;
 const MOST_AHEAD: usize = 64;
@@ -57,8 +60,21 @@ pub(crate) trait Dial: Debug + Send + Sync + 'static {
 pub(crate) struct Need {
     /// The size of its reply, if that is known.
     pub(crate) reply_bytes: Option<u64>,
-    /// Whether it opens none, and waits behind all other requests.
-    pub(crate) only_if_spare: bool,
+    pub(crate) choice: Choice,
+}
+
+/// Which connection a request takes.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub(crate) enum Choice {
+    /// The one that suits its reply best.
+    #[default]
+    Best,
+    /// The same, but it leaves the last few to others if a new one is on its way.
+    NotTheLast,
+    /// It opens none, and waits behind all other requests.
+    OnlyIfSpare,
+    /// The one that the store would close first.
+    LongestIdle,
 }
 
 #[derive(Debug)]
@@ -200,19 +216,39 @@ impl Pool {
             state.waiting_for_spare.retain(|it| !it.is_closed());
             let wanted = state.in_use + state.waiting.len() + state.waiting_for_spare.len() + 1;
             state.queries.note_wanted(wanted, self.env.now());
-            if let Some(connection) = state.take_idle(need.reply_bytes) {
+            state.idle.retain(|it| !it.socket.is_closed());
+            let can_wait = state.idle.len() <= KEPT_BY_POLLS && state.opening > state.waiting.len();
+            let idle = match need.choice {
+                Choice::LongestIdle => self.take_for_poll(state),
+                Choice::NotTheLast if can_wait => None,
+                _ => state.take_idle(need.reply_bytes),
+            };
+            if let Some(connection) = idle {
                 return Ok(self.lend(state, connection));
             }
             let (sender, turn) = oneshot::channel();
             let State { waiting, waiting_for_spare, .. } = state;
-            let queue = if need.only_if_spare { waiting_for_spare } else { waiting };
+            let only_if_spare = need.choice == Choice::OnlyIfSpare;
+            let queue = if only_if_spare { waiting_for_spare } else { waiting };
             queue.push_back(sender);
-            if !need.only_if_spare && state.opening < state.waiting.len() {
+            if !only_if_spare && state.opening < state.waiting.len() {
                 self.open(state);
             }
             turn
         };
         turn.await.expect("the pool answers all who wait, and outlives them")
+    }
+
+    /// The longest idle. If its turn has come well before it would have been closed, the polls can keep one more open.
+    fn take_for_poll(self: &Arc<Self>, state: &mut State) -> Option<Connection> {
+        let (oldest, _) = state.idle.iter().enumerate().min_by_key(|(_, it)| it.idle_since)?;
+        let most = state.share.unwrap_or(KEPT_AT_FIRST).min(KEPT_BY_POLLS);
+        if state.idle.len() + state.in_use + state.opening < most
+            && self.env.since(state.idle[oldest].idle_since) < KEPT_FOR * 3 / 4
+        {
+            self.open(state);
+        }
+        Some(state.idle.swap_remove(oldest))
     }
 
     fn lend(self: &Arc<Self>, state: &mut State, connection: Connection) -> Line {
@@ -289,7 +325,6 @@ impl Pool {
 impl State {
     /// The narrowest that is wide enough, or else the widest. Among equals it is the last used, so that the others expire.
     fn take_idle(&mut self, reply_bytes: Option<u64>) -> Option<Connection> {
-        self.idle.retain(|it| !it.socket.is_closed());
         let wanted_bytes = reply_bytes.unwrap_or(u64::MAX);
         let (best, _) = self.idle.iter().enumerate().max_by_key(|(_, it)| {
             (it.window_bytes.min(wanted_bytes), Reverse(it.window_bytes), it.idle_since)

@@ -22,6 +22,7 @@ use futures::{FutureExt, StreamExt};
 use serde::{Deserialize, Serialize};
 
 use crate::backpressure::Backpressure;
+use crate::bucket::Traffic;
 use crate::connections::{Line, OVERDUE_AFTER};
 use crate::pacing::Progress;
 use crate::{Env, Error, Result, Verb};
@@ -51,38 +52,55 @@ const UNSEEN_BYTES: Range<usize> = 128 << 10..5 << 20;
 /// A store has a long tail if one read in ten takes this many times the median.
 const LONG_TAIL: f64 = 1.5;
 /// A copy takes bandwidth even if it loses, so only urgent reads of up to these sizes have each kind of [`Haste`].
-const DOUBLED_READ_BYTES: usize = 32 << 10;
-const EARLY_READ_BYTES: usize = 384 << 10;
+const TRIPLED_READ_BYTES: usize = 4 << 10;
+const DOUBLED_READ_BYTES: usize = 80 << 10;
+const EARLY_READ_BYTES: usize = 1 << 20;
 const MIB: f64 = (1 << 20) as f64;
 
-/// How soon an urgent request is copied, on a distant store with a long tail. See `journal/a-look-up-in-three-short-rounds.md`.
+/// How soon an urgent request is copied, on a distant store with a long tail. See `journal/shorter-rounds.md`.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Haste {
+    /// Two copies go at once. A query's first and last rounds have so few reads that this costs little.
+    Tripled,
     /// The first copy goes as soon as the other requests of its round have left.
     Doubled,
-    /// The first copy goes after the median time.
+    /// The first copy goes before the median time.
     Early,
+    /// The first copy goes after the median time.
+    Mild,
     /// A listing costs twelve reads, and gets one copy.
     Listing,
 }
 
 impl Haste {
     /// The kinds that suit a request, from the quickest.
-    pub(crate) fn suiting(verb: Verb, body_bytes: usize) -> &'static [Haste] {
-        match verb {
-            Verb::Get if body_bytes <= DOUBLED_READ_BYTES => &[Haste::Doubled, Haste::Early],
-            Verb::Get if body_bytes <= EARLY_READ_BYTES => &[Haste::Early],
-            Verb::Put if body_bytes < LARGE_UPLOAD_BYTES => &[Haste::Early],
-            Verb::List => &[Haste::Listing],
+    pub(crate) fn suiting(traffic: &Traffic, verb: Verb, body_bytes: usize) -> &'static [Haste] {
+        use Haste::{Doubled, Early, Listing, Mild, Tripled};
+        use Traffic::{Ahead, Pressing, Soon, Urgent};
+        match (traffic, verb, body_bytes) {
+            (Urgent | Ahead, Verb::Get, ..=TRIPLED_READ_BYTES) => &[Tripled, Doubled, Early],
+            (Urgent | Ahead, Verb::Get, ..=DOUBLED_READ_BYTES) => &[Doubled, Early],
+            (Urgent | Ahead, Verb::Get, ..=EARLY_READ_BYTES) => &[Early],
+            (Pressing, Verb::Get, ..=DOUBLED_READ_BYTES) => &[Doubled, Mild],
+            (Pressing, Verb::Put, ..LARGE_UPLOAD_BYTES) => &[Mild],
+            (Soon | Pressing, Verb::Get, ..=EARLY_READ_BYTES) => &[Mild],
+            (Urgent | Ahead | Soon | Pressing, Verb::List, _) => &[Listing],
             _ => &[],
         }
+    }
+
+    /// Whether the answer is the quickest of several that set out together, which says little of the store.
+    pub(crate) fn copies_at_once(self) -> bool {
+        matches!(self, Haste::Tripled | Haste::Doubled)
     }
 
     /// The wait before each copy, as a multiple of the median time.
     fn waits(self) -> &'static [f64] {
         match self {
+            Haste::Tripled => &[0.04, 0.04, 0.8],
             Haste::Doubled => &[0.04, 0.8, 0.8],
-            Haste::Early => &[1.0, 1.0],
+            Haste::Early => &[0.6, 0.8, 0.8],
+            Haste::Mild => &[1.0, 1.0],
             Haste::Listing => &[1.25],
         }
     }

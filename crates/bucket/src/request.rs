@@ -10,7 +10,7 @@ use tokio::sync::{SemaphorePermit, oneshot};
 
 use crate::backend::{Download, Page, Written};
 use crate::bucket::{Precedence, Shared, Traffic};
-use crate::connections::{FIRST_WINDOW_BYTES, Line, Need, Pool};
+use crate::connections::{Choice, FIRST_WINDOW_BYTES, Line, Need, Pool};
 use crate::hedge::{Answered, Haste};
 use crate::pacing::Progress;
 use crate::{Bucket, Error, Result, Verb, hedge};
@@ -79,7 +79,7 @@ impl Shared {
     }
 
     /// Waits for the connection that an attempt is to go on.
-    async fn connect(&self, verb: Verb, body_bytes: usize, is_early: bool) -> Result<Option<Line>> {
+    async fn connect(&self, verb: Verb, body_bytes: usize, choice: Choice) -> Result<Option<Line>> {
         // `object_store` lets nothing be passed along with a deletion, which finds its own.
         let pool = self.backend.connections().filter(|_| verb != Verb::Delete);
         let Some(pool) = pool else { return Ok(None) };
@@ -88,21 +88,25 @@ impl Shared {
             Verb::List => None,
             Verb::Put | Verb::Delete => Some(0),
         };
-        let only_if_spare = is_early && self.costly_connections().is_some();
-        let line = pool.take(Need { reply_bytes, only_if_spare }).await;
+        let choice = self.costly_connections().map_or(Choice::Best, |_| choice);
+        let line = pool.take(Need { reply_bytes, choice }).await;
         line.map(Some).inspect_err(|_| self.backpressure.note_attempt(true))
     }
 
     /// The most haste for which an urgent request finds room. Keep the permit until it has been answered.
     fn haste(
         &self,
+        traffic: &Traffic,
         verb: Verb,
         body_bytes: usize,
     ) -> Option<((Haste, Duration), SemaphorePermit<'_>)> {
-        let median = self.timings.lock().median_for_haste(verb)?;
-        Haste::suiting(verb, body_bytes).iter().find_map(|&haste| {
-            let room =
-                if haste == Haste::Doubled { &self.doubled_reads } else { &self.early_hedges };
+        Haste::suiting(traffic, verb, body_bytes).iter().find_map(|&haste| {
+            let median = self.timings.lock().median_for_haste(verb)?;
+            let room = match haste {
+                Haste::Tripled => &self.tripled_reads,
+                Haste::Doubled => &self.doubled_reads,
+                Haste::Early | Haste::Mild | Haste::Listing => &self.early_hedges,
+            };
             let permit = room.try_acquire_many(1 + (body_bytes / BYTES_PER_EARLY_HEDGE) as u32);
             Some(((haste, median), permit.ok()?))
         })
@@ -188,10 +192,8 @@ impl Bucket {
         let timing = (verb == Verb::Get && body_bytes == 0).then(|| backpressure.time_read());
         let is_near = shared.pacer.is_near();
         let mut schedule = shared.timings.lock().schedule(verb, body_bytes, is_near);
-        let is_hasty =
-            matches!(self.traffic, Traffic::Pressing) || self.is_urgent() && verb != Verb::Put;
-        let haste = (is_hasty && !is_near && backpressure.throttle.allows_haste())
-            .then(|| shared.haste(verb, body_bytes));
+        let haste = (!is_near && backpressure.throttle.allows_haste())
+            .then(|| shared.haste(&self.traffic, verb, body_bytes));
         let (haste, _permit) = haste.flatten().unzip();
         schedule.haste = haste;
         let patience = match self.traffic {
@@ -213,7 +215,15 @@ impl Bucket {
             })
         };
         let least_wait = || shared.least_wait_for_a_copy().max(patience);
-        let connect = |is_early| shared.connect(verb, body_bytes, is_early);
+        let connect = |is_early| {
+            let choice = match self.traffic {
+                _ if is_early => Choice::OnlyIfSpare,
+                Traffic::Unhurried => Choice::LongestIdle,
+                Traffic::Soon => Choice::NotTheLast,
+                _ => Choice::Best,
+            };
+            shared.connect(verb, body_bytes, choice)
+        };
         // If the polls and heartbeats of a thousand nodes all went at once, they would pass the store's limits.
         let resumed_by = self.is_urgent().then_some(backpressure);
         let progress = progress.as_ref();
@@ -235,7 +245,7 @@ impl Bucket {
             *shared.last_read.lock() = Some(env.now());
         }
         // The quicker of two requests would make the store seem nearer than it is.
-        if let Some(took) = took.filter(|_| !matches!(haste, Some((Haste::Doubled, _)))) {
+        if let Some(took) = took.filter(|_| haste.is_none_or(|(it, _)| !it.copies_at_once())) {
             shared.note_answer(verb, body_bytes, took, self.flow().is_some());
         }
         if !losers.is_empty() && value.is_small(body_bytes) && shared.costly_connections().is_some()

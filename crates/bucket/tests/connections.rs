@@ -197,3 +197,31 @@ async fn a_read_that_is_spread_over_connections_gives_what_one_request_does() {
         }
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn polls_keep_enough_connections_open_for_a_first_round_and_witnesses_leave_those_alone() {
+    let time = Duration::from_millis(100);
+    let board = Board::on(Profile { median: time, p99: time, ..Profile::rural_tls() }).await;
+    board.poll_for(IDLE * 4).await;
+    let (env, node) = (board.store.env(), &board.node.0);
+    node.expect_reads();
+    let first_round = async {
+        let began = env.now();
+        env.sleep(time / 100).await;
+        read(&node.urgent(), &[Whole(6, 1)]).await;
+        env.since(began)
+    };
+    let ((), took) = join(read(&node.soon(), &[Whole(12, 1)]), first_round).await;
+    assert!(took < time * 5 / 4, "{took:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_round_of_few_reads_and_one_of_large_reads_have_short_tails() {
+    const FEW: Question = &[[&[Whole(1, 25), Whole(2, 1)], &[]]];
+    const LARGE: Question = &[[&[], &[Ranges(2, 600)]]];
+    for (question, most_ms) in [(FEW, 220), (LARGE, 400)] {
+        let cost = Board::on(Profile::rural()).await.cost(question, IN_USE).await;
+        println!("{cost:?}");
+        assert!(cost.p99_ms < most_ms && cost.requests < 12);
+    }
+}

@@ -425,8 +425,14 @@ impl Ledger {
         let reach_before = self.reach().unwrap_or_default();
         let asked_at = self.bucket.env().now();
         let beyond = if care == Care::Thorough { LONGEST_PROBED_HOLE } else { 1 };
-        let most = MOST_READ_AHEAD.min(expected.saturating_add(expected / 2 + beyond));
-        let read = |version| self.bucket.spawn(self.fetch(Version(version), care));
+        let likely = expected.saturating_add(expected / 2);
+        let most = MOST_READ_AHEAD.min(likely.saturating_add(beyond));
+        let read = |version: u64| {
+            // Those beyond the likely end are witnesses, which are not needed until the floor has been read.
+            let is_witness = care == Care::Thorough && version - first.0 > likely;
+            let bucket = if is_witness { self.bucket.soon() } else { self.bucket_for(care) };
+            self.bucket.spawn(self.fetch_from(bucket, Version(version)))
+        };
         Round {
             first,
             asked_at,

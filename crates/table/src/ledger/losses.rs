@@ -303,7 +303,7 @@ impl Ledger {
 
     /// Asks the witnesses that need not know where the ledger ends, for a thorough reader that sets out from `first`.
     pub(super) fn ask_witnesses(&self, first: Version) -> Asked {
-        let (bucket, key) = (self.bucket_for(Care::Thorough), self.table.head_hint_key());
+        let (bucket, key) = (self.bucket.soon(), self.table.head_hint_key());
         let at = bucket.env().now();
         self.listing(first, Some(at));
         Asked { at, head_hint: self.bucket.spawn(async move { bucket.get_hint(&key).await }) }
@@ -400,7 +400,7 @@ impl Ledger {
 
     fn start_listing(&self, first: Version, needed_at: Moment) -> Listing {
         let (bucket, table, now) =
-            (self.bucket.urgent(), self.table.clone(), self.bucket.env().now());
+            (self.bucket.soon(), self.table.clone(), self.bucket.env().now());
         let task = self.bucket.spawn(async move {
             // A failed listing only leaves one witness fewer, so it does not fail the read.
             let last = list_from(&bucket, &table, first).await.unwrap_or_default();

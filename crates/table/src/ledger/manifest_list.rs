@@ -35,6 +35,8 @@ const IN_TOUCH_FOR: Duration = Duration::from_secs(5);
 /// How often a writer looks whether its manifests are still there.
 const CHECK_EVERY: Duration = Duration::from_secs(60);
 const CONCURRENT_READS: usize = 128;
+/// A reader that lacks no more manifests than this waits for the store's latency, and not for its link.
+const MOST_URGENT_READS: usize = 4;
 const ZSTD_LEVEL: i32 = 3;
 
 #[derive(Serialize, Deserialize)]
@@ -141,6 +143,9 @@ impl Ledger {
         let at_hand = &BTreeMap::from_iter(at_hand.into_iter().map(|it| (it.id, it)));
         let headers = &BTreeMap::from_iter(files.headers.iter().map(|it| (it.id, it)));
         let (bucket, table) = (&self.bucket, &self.table);
+        let is_lacking = |id: &&ManifestId| !at_hand.contains_key(id) && !headers.contains_key(id);
+        let are_few = files.manifests.iter().filter(is_lacking).count() <= MOST_URGENT_READS;
+        let reader = &if are_few { bucket.soon() } else { bucket.clone() };
         let load = |id| async move {
             Result::Ok(match (at_hand.get(&id), headers.get(&id)) {
                 (Some(manifest), Some(_)) => Some(manifest.clone()),
@@ -148,7 +153,7 @@ impl Ledger {
                 (None, Some(&header)) => {
                     Some(Arc::new(Manifest::unfetched(table, header.clone(), bucket)))
                 }
-                (None, None) => Manifest::read(bucket, table, id).await?.map(Arc::new),
+                (None, None) => Manifest::read(reader, table, id).await?.map(Arc::new),
             })
         };
         let loads = stream::iter(files.manifests.clone()).map(load).buffered(CONCURRENT_READS);

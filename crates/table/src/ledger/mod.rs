@@ -277,8 +277,17 @@ impl Ledger {
         version: Version,
         care: Care,
     ) -> impl Future<Output = Result<Option<Arc<Entry>>>> + use<> {
+        self.fetch_from(self.bucket_for(care), version)
+    }
+
+    /// The same, through a given handle on the `bucket`.
+    fn fetch_from(
+        &self,
+        bucket: Bucket,
+        version: Version,
+    ) -> impl Future<Output = Result<Option<Arc<Entry>>>> + use<> {
         let recent = self.recent_entries.lock().get(&version).cloned();
-        let (bucket, table) = (self.bucket_for(care), self.table.clone());
+        let table = self.table.clone();
         async move {
             if recent.is_some() {
                 return Ok(recent);
