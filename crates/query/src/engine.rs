@@ -21,6 +21,7 @@ use apiary_planner::summary::restorer::Restorer;
 use apiary_swarm::Member;
 use apiary_swarm::jobs::{Handle, Jobs, Runner as JobRunner};
 use apiary_table::{Memory, Tables};
+use apiary_upkeep::packs::Courier;
 use apiary_upkeep::partials::{Limits, Partials};
 use datafusion::execution::SessionState;
 use futures::channel::oneshot;
@@ -54,6 +55,7 @@ pub struct Engine {
     local: Option<Resources>,
     buffers: Buffers,
     restorer: Arc<Restorer>,
+    courier: Arc<Courier>,
     keeping: Keeping,
     search_above: SearchAbove,
     pub(crate) swarm: Option<Arc<Swarm>>,
@@ -87,6 +89,7 @@ impl Engine {
         worker.restore_with(&restorer);
         Engine {
             restorer,
+            courier: Arc::default(),
             buffers: Buffers::new(bucket.env().clone(), memory),
             tables,
             bucket,
@@ -335,14 +338,25 @@ impl Engine {
                         catalog.read_snapshot(query.start_time)
                     });
                 let had_job = earlier.is_some() || !is_first;
-                let run = Box::pin(async {
-                    let outcome =
-                        self.run(request, rewrites, earlier, planned, permit, take_id).await;
-                    doubts.settle().await.and(outcome)
-                });
-                let answer = run.await?;
-                let may_have_job = had_job || rewrites.is_posted();
-                self.agree_on_answer(request, rewrites, may_have_job, answer, read_snapshot).await
+                let run = self.run(request, rewrites, earlier, planned, permit, take_id);
+                let answer = match Box::pin(run).await {
+                    Err(error) => return doubts.settle().await.and(Err(error)),
+                    Ok(answer) => answer,
+                };
+                let may_have_job = async {
+                    match &self.swarm {
+                        Some(swarm) if !had_job && !rewrites.is_posted() => {
+                            let look = swarm.has_job(request);
+                            request.account.time(|profile| &mut profile.swarm, look).await
+                        }
+                        _ => Ok(true),
+                    }
+                };
+                let (settled, may_have_job) = tokio::join!(doubts.settle(), may_have_job);
+                match settled.and(may_have_job)? {
+                    true => self.agree_on_answer(request, rewrites, answer, read_snapshot).await,
+                    false => Ok(answer),
+                }
             }
             Statement::Write(write) => {
                 let (permit, _working) = match &self.swarm {
@@ -360,7 +374,6 @@ impl Engine {
         &self,
         request: &Request,
         rewrites: &Rewrites,
-        may_have_job: bool,
         answer: Answer,
         planned: ReadSnapshot,
     ) -> Result<Answer> {
@@ -372,7 +385,7 @@ impl Engine {
                 false => Ok(planned),
             }
         };
-        let settled = swarm.settle(request, may_have_job, answer, read_snapshot);
+        let settled = swarm.settle(request, answer, read_snapshot);
         request.account.time(|profile| &mut profile.swarm, settled).await?.ok_or_else(|| {
             rewrites.abandon_versions();
             Error::outlasted("this id has been answered with other versions".into())
@@ -491,7 +504,7 @@ impl Engine {
                 BTreeSet::from_iter(source.needs.tables.keys().cloned().chain(behind_views));
             likely.first().inspect(|_| self.bucket.expect_reads());
             let meanwhile = Meanwhile::new(&self.tables, request, permit, likely).await;
-            let packs = meanwhile.refresh_packs().shared();
+            let packs = meanwhile.refresh_packs(&self.courier).shared();
             let is_ordinary = doubts.is_some() && source.needs.is_of_the_present();
             let begun = OptionFuture::from(is_ordinary.then(|| Box::pin(meanwhile.optimise())));
             let begun = begun.map(|it| it.unwrap_or(Ok(None))).shared();

@@ -30,8 +30,8 @@ pub(crate) fn has_time_to_spare(resources: &Resources) -> bool {
     load.queued == 0 && load.running <= MOST_RUNNING_PER_THREAD * threads
 }
 
-/// Asks for the small files of the versions that are being read, by their likely names. If no plan will read ahead, it also
-/// asks for those that the `session` has.
+/// Asks for the small files of the versions that are being read, by their likely names. It also asks for those that the `session`
+/// has, unless the query wants only some and a plan that reads ahead will say which.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct FetchNewFiles {
     pub(crate) early: Held<Early>,
@@ -57,11 +57,13 @@ impl FetchNewFiles {
         let Some(query) = early.over(early.recent.get_or_init(|| tables))? else { return Ok(()) };
         let is_near = resources.bucket.is_near();
         let most_bytes = if is_near { Checksums::READ_WHOLE_BYTES } else { TINY_FILE_BYTES };
-        let mut room_bytes = if has_plan { 0 } else { MOST_BYTES };
+        let mut room_bytes = MOST_BYTES;
         for Newest { snapshot, files, wants_the_next, .. } in Newest::in_plan(&query.logical)? {
             let Some(&behind) = self.behind.get(snapshot.name()) else { continue };
             if wants_the_next {
                 resources.bucket.prefetch(snapshot.likely_next_files(behind, most_bytes));
+            } else if has_plan {
+                continue;
             }
             let small = files.iter().filter(|it| it.size_bytes <= most_bytes);
             let small = small.filter(|it| is_to_fetch(resources, it, &mut room_bytes));

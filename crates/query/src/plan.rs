@@ -6,6 +6,7 @@ use apiary_exec::error::Result;
 use apiary_exec::runtime::Rows;
 use apiary_exec::wire::{Columns, Held};
 use apiary_table::TableName;
+use apiary_upkeep::packs::OpenObject;
 use apiary_upkeep::partials::is_partial_key;
 use arrow::datatypes::SchemaRef;
 use chrono::{DateTime, Utc};
@@ -37,16 +38,28 @@ impl Planned {
     }
 }
 
-/// Reads what has changed in the packs of some tables, while the node reads their ledgers.
+/// Opens connections for a query that has just arrived.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct Anticipate(pub(crate) Vec<TableName>);
+pub(crate) struct ExpectReads;
 
-impl Call for Anticipate {
+impl Call for ExpectReads {
     type Reply = ();
 
     async fn run(self, cx: Context) -> Result<()> {
-        self.0.first().inspect(|_| cx.resources().bucket.expect_reads());
-        cx.resources().packs.refresh(self.0.iter()).await;
+        cx.resources().bucket.expect_reads();
+        Ok(())
+    }
+}
+
+/// Reads what has changed in the packs of a table, while the node reads its ledger.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct RefreshPacks(pub(crate) TableName, pub(crate) Option<OpenObject>);
+
+impl Call for RefreshPacks {
+    type Reply = ();
+
+    async fn run(self, cx: Context) -> Result<()> {
+        cx.resources().packs.refresh_with(&self.0, self.1).await;
         Ok(())
     }
 }

@@ -16,6 +16,7 @@ use apiary_exec::wire::Held;
 use apiary_planner::optimizer::{Keeper, Keeping, Planning};
 use apiary_swarm::Build;
 use apiary_table::{Snapshot, TableName, Tables};
+use apiary_upkeep::packs::{Courier, Pace};
 use futures::FutureExt;
 use futures::future::{OptionFuture, try_join_all};
 use serde::{Deserialize, Serialize};
@@ -23,7 +24,7 @@ use serde::{Deserialize, Serialize};
 use crate::early::{Begun, Early, OpenSmallTables, is_small};
 use crate::new_files::{FetchNewFiles, has_time_to_spare};
 use crate::optimised::Optimised;
-use crate::plan::Anticipate;
+use crate::plan::{ExpectReads, RefreshPacks};
 use crate::query::Query;
 use crate::request::Request;
 use crate::worker::{Call, Client, Context, Permit, Session};
@@ -63,12 +64,25 @@ impl<'a> Meanwhile<'a> {
         Meanwhile { tables, request, permit, names, last_seen }
     }
 
-    /// Has the worker read what has changed in the tables' packs.
-    pub(crate) async fn refresh_packs(&self) -> Result<()> {
+    /// Has the worker open connections, and learn what has changed in the tables' packs.
+    pub(crate) async fn refresh_packs(&self, courier: &Courier) -> Result<()> {
         let may_have_packs =
             |name: &&TableName| self.last_seen.get(*name).is_none_or(|it| !is_small(&it.snapshot));
-        let names = self.names.iter().filter(may_have_packs).cloned().collect();
-        self.permit.call(Anticipate(names)).await
+        let names = Vec::from_iter(self.names.iter().filter(may_have_packs));
+        if names.is_empty() {
+            return Ok(());
+        }
+        // A worker that is new to a table reads its index too, and had better ask for both at once.
+        let is_following =
+            |it: &&LastSeen| it.is_ready && it.snapshot.files().len() >= Pace::default().fan_in;
+        let refresh = async |name: &TableName| {
+            let last_seen = self.last_seen.get(name).filter(is_following);
+            let given = last_seen.map(|_| courier.fetch(self.tables.member().bucket(), name));
+            let given = OptionFuture::from(given).await.flatten();
+            self.permit.call(RefreshPacks(name.clone(), given)).await
+        };
+        let refreshes = try_join_all(Vec::from_iter(names.into_iter().map(refresh)));
+        futures::try_join!(self.permit.call(ExpectReads), refreshes).map(drop)
     }
 
     /// Whether the statement is to be planned before its versions are known.

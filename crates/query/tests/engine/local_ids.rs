@@ -75,3 +75,26 @@ async fn it_gives_the_answer_of_a_job_that_came_while_it_read_its_rows() {
     assert_eq!(spread, [["9"]]);
     assert_eq!(local, spread);
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn its_job_is_looked_for_beside_the_last_check_of_the_ledger_and_its_rows_wait_for_both() {
+    let (_spreader, loner) = spreader_and_loner(Duration::from_millis(100)).await;
+    let looking = Arc::new(Notify::new());
+    let notify = Arc::clone(&looking);
+    loner.link.hold_back(move |_, key| {
+        if key.ends_with("/job") {
+            notify.notify_one();
+        }
+        key.starts_with("floors/t/")
+    });
+    let mut answer = std::pin::pin!(loner.ask_as("q", SQL));
+    let looked = async {
+        looking.notified().await;
+        loner.bucket.env().sleep(Duration::from_millis(500)).await;
+    };
+    tokio::select! {
+        answer = &mut answer => panic!("it did not look, or did not wait for the floor: {answer:?}"),
+        () = looked => loner.link.heal(),
+    }
+    assert_eq!(answer.await.unwrap(), [["5"]]);
+}

@@ -174,6 +174,27 @@ async fn a_question_about_the_past_is_read_for_before_the_ledger_has_answered() 
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_question_about_the_present_asks_for_the_new_files_without_waiting_for_packs_or_a_plan() {
+    let store = store();
+    let (writer, reader) = (Node::start(&store), Node::start(&store));
+    busy_table(&writer, 0..70).await;
+    reader.ask("SELECT 1 FROM t WHERE ts < '1960-01-01'").await.unwrap();
+    let seen = reader.tables.snapshot(&TableName::parse("t").unwrap()).await.unwrap();
+    let newest = seen.newest_files().next().unwrap().key.clone();
+    busy_table(&writer, 70..80).await;
+    make_distant(&reader).await;
+    reader.bucket.env().sleep(Duration::from_secs(3)).await;
+
+    let mut reads = watch(&reader, |key| key.starts_with("packs/"));
+    let fetched = async {
+        while next(&reader, &mut reads).await != newest {}
+        reader.link.heal();
+    };
+    let sql = "SELECT count(x) FROM t WHERE ts > '2020-01-01' AND x > 0";
+    assert_eq!(tokio::join!(reader.ask(sql), fetched).0.unwrap(), ["320"]);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_query_that_is_optimised_as_it_arrives_sees_what_other_nodes_have_done_since_the_last() {
     let store = store();
     let (writer, reader) = (Node::start(&store), Node::start(&store));

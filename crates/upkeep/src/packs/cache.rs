@@ -15,7 +15,7 @@ use parking_lot::Mutex;
 use super::closed::read_fold;
 use super::open::OpenPacks;
 use super::stored::{NEWS_BYTES, Stored};
-use super::{Index, Indexes, Manifest, Member, Pace, Pack, folder, stem_of};
+use super::{Index, Indexes, Manifest, Member, OpenObject, Pace, Pack, folder, stem_of};
 
 pub(super) const FRESH_FOR: Duration = Duration::from_secs(10);
 /// A large index is read again in the background, unless it was last known to be the present one this long ago.
@@ -111,10 +111,20 @@ impl<M: Manifest + 'static> Packs<M> {
 
     /// Reads those that are unknown or stale. A query does this while it waits for the ledger.
     pub async fn refresh(&self, tables: impl Iterator<Item = &TableName>) {
-        join_all(tables.map(async |table| self.refresh_one(table, &self.entry(table)).await)).await;
+        join_all(tables.map(|table| self.refresh_with(table, None))).await;
     }
 
-    async fn refresh_one(&self, table: &TableName, entry: &Entry<M>) -> apiary_bucket::Result<()> {
+    /// The same for one table, whose open packs a [courier](super::Courier) may have `given`.
+    pub async fn refresh_with(&self, table: &TableName, given: Option<OpenObject>) {
+        self.refresh_one(table, &self.entry(table), given).await.ok();
+    }
+
+    async fn refresh_one(
+        &self,
+        table: &TableName,
+        entry: &Entry<M>,
+        given: Option<OpenObject>,
+    ) -> apiary_bucket::Result<()> {
         let (bucket, env) = (&self.bucket, self.bucket.env());
         let mut in_background = entry.turn.lock().await;
         let (earlier, had_open, age) = {
@@ -126,7 +136,7 @@ impl<M: Manifest + 'static> Packs<M> {
             (known.stored.clone(), known.open.is_some(), age)
         };
         let may_lag = earlier.is_large && age < USABLE_FOR;
-        let read_open = OpenPacks::read(bucket, table);
+        let read_open = OpenPacks::given_or_read(given, bucket, table);
         // Whoever writes an index writes the open packs too, unless it is of an earlier build.
         let (open, stored) = if age == Duration::MAX && !had_open {
             let (open, stored) = futures::try_join!(read_open, earlier.read_again(bucket, table))?;
@@ -182,7 +192,7 @@ impl<M: Manifest + 'static> Packs<M> {
                 known.checked_at.is_none()
             };
             if is_unknown {
-                self.refresh_one(table, &entry).await.ok();
+                self.refresh_one(table, &entry, None).await.ok();
             }
             // The open packs that were read long ago may have been deleted since.
             let (known, env) = (entry.known.lock(), self.bucket.env());

@@ -14,6 +14,7 @@
 
 mod cache;
 mod closed;
+mod courier;
 mod making;
 mod open;
 mod packer;
@@ -33,6 +34,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 pub use self::cache::Packs;
+pub use self::courier::{Courier, OpenObject};
 pub use self::making::{Maker, PackKind, PartUploader};
 pub use self::open::Tier;
 pub use self::packer::{Pace, Packer};

@@ -16,7 +16,7 @@ use apiary_table::TableName;
 use serde::{Deserialize, Serialize};
 
 use super::stored::{Name, Record, Stored, frame, next_frame, read_frame};
-use super::{Index, Manifest, Member, Pack, folder};
+use super::{Index, Manifest, Member, OpenObject, Pack, folder};
 
 /// How soon some members are likely to be replaced, from the last to the first.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -81,6 +81,21 @@ impl<M: Manifest> OpenPacks<M> {
         table: &TableName,
     ) -> apiary_bucket::Result<Option<Self>> {
         read_frame(bucket, &open_key(table)).await
+    }
+
+    /// The same, if a `given` copy of that object does not tell.
+    pub(super) async fn given_or_read(
+        given: Option<OpenObject>,
+        bucket: &Bucket,
+        table: &TableName,
+    ) -> apiary_bucket::Result<Option<Self>> {
+        match given {
+            Some(OpenObject(None)) => Ok(None),
+            Some(OpenObject(Some(bytes))) if let Some(open) = next_frame(&mut &bytes[..]) => {
+                Ok(Some(open))
+            }
+            _ => OpenPacks::read(bucket, table).await,
+        }
     }
 
     /// Makes `open` those of `table`.

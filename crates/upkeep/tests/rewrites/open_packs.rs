@@ -7,7 +7,8 @@ use apiary_bucket::Verb;
 use apiary_bucket::sim::{Profile, SimStore};
 use apiary_table::{DataFile, Error, Result, Snapshot};
 use apiary_upkeep::packs::{
-    Index, Maker, Manifest, Member, Pace, Pack, PackKind, Packer, Packs, PartUploader, Tier,
+    Courier, Index, Maker, Manifest, Member, Pace, Pack, PackKind, Packer, Packs, PartUploader,
+    Tier,
 };
 use apiary_upkeep::{Compactor, Upkeep, UpkeepTask};
 use async_trait::async_trait;
@@ -247,4 +248,30 @@ async fn an_open_pack_whose_part_is_lost_is_made_again() {
     sleep(seconds(4_500)).await;
     let index = on_a_new_node(&store, &node).await;
     assert_eq!((files_of_tops(&index), store.contents(&index.0[0].key(0)).len()), (vec![11], 1));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_courier_reads_the_open_packs_once_for_all_who_ask_and_the_cache_then_makes_no_request() {
+    let (store, node, _upkeep) = tended().await;
+    let ((bucket, _), (worker, _)) = (store.connect(), store.connect());
+    let (courier, packs, table) =
+        (Courier::default(), Packs::new(worker.clone(), Pace::default()), readings());
+    let files = files_of_tops(&*index_of(&packs, &node).await);
+    node.write(&rows(101..102)).await;
+    sleep(seconds(12)).await;
+
+    let (gets, fetch) = (worker.usage().gets, || courier.fetch(&bucket, &table));
+    let (given, shared) = tokio::join!(fetch(), fetch());
+    assert!(shared.is_some() && fetch().await.is_none());
+    packs.refresh_with(&table, given).await;
+    assert_eq!(files_of_tops(&*index_of(&packs, &node).await), [files[0] + 1]);
+    assert_eq!((bucket.usage().gets, worker.usage().gets), (1, gets));
+
+    sleep(seconds(12)).await;
+    let object = store.contents(OPEN)[OPEN].clone();
+    store.damage(OPEN, Some(object.slice(1..)));
+    let garbled = fetch().await;
+    store.damage(OPEN, Some(object));
+    packs.refresh_with(&table, garbled).await;
+    assert_eq!(files_of_tops(&*index_of(&packs, &node).await), [files[0] + 1]);
 }

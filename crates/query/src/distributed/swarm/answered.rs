@@ -74,21 +74,21 @@ impl ShortAnswer {
 }
 
 impl Swarm {
+    /// Whether the id of `request` has a job. An attempt that stayed on this node asks once it has its rows, since the job of an
+    /// earlier one may have landed meanwhile.
+    pub(crate) async fn has_job(&self, request: &Request) -> Result<bool> {
+        let Some(id) = &request.query_id else { return Ok(false) };
+        Ok(self.jobs.is_posted(id).await?)
+    }
+
     /// What `request` is to be answered with, now that an attempt has come to `ours` by reading `read_snapshot`.
     /// `None` if its id has begun a long answer of other versions, and nobody has finished that.
     pub(crate) async fn settle(
         &self,
         request: &Request,
-        may_have_job: bool,
         ours: Answer,
         read_snapshot: impl Future<Output = Result<ReadSnapshot>>,
     ) -> Result<Option<Answer>> {
-        // An attempt that stayed on this node looks too: the job of an earlier one may have landed since.
-        if let Some(id) = request.query_id.as_ref().filter(|_| !may_have_job)
-            && !self.jobs.is_posted(id).await?
-        {
-            return Ok(Some(ours));
-        }
         let Some(first) = self.earlier(request).await? else { return Ok(Some(ours)) };
         let is_of_first = Order::decode(&first.plan())?.versions == ours.versions;
         let read_snapshot = if is_of_first { None } else { Some(read_snapshot.await?) };
