@@ -99,6 +99,11 @@ impl Bands {
         usual.map(|usual| Bands::around(usual, others)).unwrap_or_default()
     }
 
+    /// One band that has all its values.
+    pub(crate) fn as_one(&self) -> Bands {
+        Bands(Vec::from_iter(self.0.iter().copied().reduce(Band::hull)))
+    }
+
     pub(crate) fn all(&self) -> &[Band] {
         &self.0
     }

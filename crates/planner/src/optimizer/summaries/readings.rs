@@ -11,7 +11,7 @@
 //! A rollup's cell lies within one [band](crate::summary::bands). If no constant that the query
 //! compares with divides a band, any of the cell's values does for all, and its minimum is put in
 //! the reading's place. And if the query only asks whether some row is below a limit, the minimum
-//! tells that wherever the limit lies.
+//! tells that wherever the limit lies, even in a cell that mixes bands.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
@@ -244,16 +244,20 @@ impl Chooser<'_> {
             let rollups = rollups.filter(|it| it.has_extreme_times);
             adequate.extend(rollups.map(|it| (it, Form::Extreme(extreme.clone()))));
         }
-        match self.form_of_rollups(source, &readings) {
+        match self.form_of_rollups(source, &readings, false) {
             Ok(form) => {
-                let needs_bands = self.needs.wants_bands || !readings.is_empty();
-                if !needs_bands && self.states.iter().all(|it| *it == State::Rows) {
+                let of_mixed = match self.needs.wants_bands {
+                    true => None,
+                    false => self.form_of_rollups(source, &readings, true).ok(),
+                };
+                let only_counts = self.states.iter().all(|it| *it == State::Rows);
+                if of_mixed.is_some() && readings.is_empty() && only_counts {
                     let counts = manifest.counts_with(dimensions.iter().copied());
                     adequate.extend(counts.map(|it| (it, Form::PLAIN)));
                 }
-                let rollups =
-                    manifest.rollups_with(dimensions).filter(|it| !(needs_bands && it.mixes_bands));
-                adequate.extend(rollups.map(|it| (it, form.clone())));
+                adequate.extend(manifest.rollups_with(dimensions).filter_map(|it| {
+                    Some((it, if it.mixes_bands { of_mixed.clone()? } else { form.clone() }))
+                }));
             }
             Err(why) if adequate.is_empty() => return Err(why),
             Err(_) => {}
@@ -321,14 +325,26 @@ impl Chooser<'_> {
             || open.iter().all(|cut| cut.is_some() && *cut == open[0])
     }
 
-    /// How the rollups of `source` can do without `readings` among their dimensions.
-    fn form_of_rollups(&self, source: &Summarised, readings: &[&String]) -> Result<Form, String> {
+    /// How the rollups of `source` can do without `readings` among their dimensions. If they `mix_bands`, a cell is
+    /// like one of a column that has a single band, and NULLs among its values.
+    fn form_of_rollups(
+        &self,
+        source: &Summarised,
+        readings: &[&String],
+        mix_bands: bool,
+    ) -> Result<Form, String> {
+        let has_nulls_apart = |column: &String| match mix_bands {
+            true => self.snapshot.is_plainly_complete(column),
+            false => self.has_nulls_apart(source, column),
+        };
         let (mut stand_ins, mut undecided, mut nullable) = (BTreeMap::new(), None, Vec::new());
         for &column in readings {
             let varies = || format!("{column} varies from row to row");
             let uses = self.needs.uses.get(column).filter(|it| !it.is_exact && !it.is_shown);
             let uses = uses.ok_or_else(varies)?;
             let bands = source.manifest.bands.get(column);
+            let as_one = bands.filter(|_| mix_bands).map(Bands::as_one);
+            let bands = as_one.as_ref().or(bands);
             if source.manifest.unmeasured.contains(column)
                 || uses.may_cancel_within(bands)
                 || uses.cuts.iter().any(|&cut| may_divide(Some(cut), bands))
@@ -338,7 +354,10 @@ impl Chooser<'_> {
             let mut open =
                 uses.limits.iter().filter(|it| may_divide(it.cut, bands)).map(|it| it.is_upper);
             let is_upper = open.next();
-            let stand_in = if is_upper == Some(false) { State::Max } else { State::Min };
+            // Where either would do, this is the one that other files are likely to need, and so they share a scan.
+            let only_lower = || uses.limits.iter().map(|it| it.is_upper).max();
+            let is_max = is_upper.or_else(only_lower) == Some(false);
+            let stand_in = if is_max { State::Max } else { State::Min };
             let stand_in = stand_in(column.clone());
             // Of two conditions that some row must meet together, each may be met only where the other is NULL.
             let minds_nulls = uses.minds_nulls || readings.len() > 1 && !uses.limits.is_empty();
@@ -352,11 +371,11 @@ impl Chooser<'_> {
                             .filters
                             .iter()
                             .any(|it| drops_nulls(it, column, &self.needs.schema))
-                        || self.has_nulls_apart(source, column));
+                        || has_nulls_apart(column));
                 if !is_enough || undecided.replace(column).is_some() {
                     return Err(varies());
                 }
-            } else if minds_nulls && !self.has_nulls_apart(source, column) {
+            } else if minds_nulls && !has_nulls_apart(column) {
                 nullable.push(column);
             }
             stand_ins.insert(column.clone(), stand_in);

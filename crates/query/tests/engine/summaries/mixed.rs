@@ -49,3 +49,37 @@ async fn flags_and_error_codes_are_mixed_only_for_questions_that_cannot_tell() {
     }
     check(&node, &by_hour("sensor, sum(quality * moisture) FROM readings")).await;
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn whether_a_limit_was_ever_passed_is_asked_of_mixed_cells() {
+    let node = flagged_farm().await;
+    let tests = [
+        ("moisture > 30.9999", true),
+        ("moisture < 29.0001", true),
+        ("moisture < -100", true),
+        ("moisture > 0", true),
+        ("moisture >= 30.9999 AND moisture < 100", true),
+        ("moisture < 29.0001 AND moisture > 0", false),
+        ("moisture > 30.9999 AND moisture <> -999", false),
+        ("moisture = -999", false),
+    ];
+    for (test, may_mix) in tests {
+        let ask = async |shown: &str, condition: &str| {
+            let sql = format!(
+                "SELECT date_trunc('hour', ts), {shown} FROM readings WHERE {condition} GROUP BY ALL"
+            );
+            check(&node, &sql).await;
+            explain(&node, &sql).await
+        };
+        let plan = ask("count(DISTINCT sensor)", test).await;
+        assert_eq!(plan.ends_with("1h [field, sensor], packed"), may_mix, "{test}\n{plan}");
+        for other in ["count(*)", "min(moisture)", "max(moisture)", "max(ts)", "max(quality)"] {
+            ask(&format!("sensor, {other}"), test).await;
+        }
+        for any in ["bool_or(?)", "bool_and(?)", "max(CASE WHEN ? THEN 1 ELSE 0 END)"] {
+            ask(&format!("sensor, {}", any.replace('?', test)), "true").await;
+        }
+        ask(&format!("count(DISTINCT sensor) FILTER (WHERE {test})"), "true").await;
+        ask("count(DISTINCT sensor)", &format!("{test} OR moisture IS NULL")).await;
+    }
+}
