@@ -75,7 +75,7 @@ impl InRanges {
     }
 
     /// The times of each key. There are none if the test has no key.
-    pub(super) fn times_of_keys(&self) -> impl ExactSizeIterator<Item = &Stretches> + Clone {
+    pub fn times_of_keys(&self) -> impl ExactSizeIterator<Item = &Stretches> + Clone {
         self.by_key.iter().map(|(_, times)| times)
     }
 

@@ -12,6 +12,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use apiary_exec::runtime::rewrites::{Rewrite, Rewrites};
+use apiary_exec::scan::ranges::InRanges;
 use apiary_exec::scan::{Portions, ScanFile, Stretches, WantedValues, skipping};
 use apiary_table::{DataFile, Outline, Snapshot};
 use arrow::datatypes::Field;
@@ -41,6 +42,8 @@ const MOST_RAGGED_IN_A_PACK: u64 = 4;
 const CELLS_PER_OBJECT: f64 = 10_000.0;
 /// A series column is taken to have this many values, so a filter that names one leaves this share of the cells.
 const VALUES_PER_SERIES_COLUMN: f64 = 64.0;
+/// A series that has times of its own, as a search gives it, is taken to be in two pages of a summary.
+const CELLS_OF_A_TIMED_SERIES: f64 = 4_096.0;
 
 const TOO_COARSE: &str = "it has no rollup fine enough";
 
@@ -89,6 +92,8 @@ pub(super) struct Coverer<'a> {
     /// The range that the query's filters allow. It bears only on costs.
     asked: Range<i64>,
     wanted_values: WantedValues,
+    /// The condition that gives each series times of its own, if there is one.
+    timed: Option<&'a InRanges>,
     /// Why no file's own summaries are to be considered, if the sample has shown that.
     why_no_file: Option<String>,
     summaries: BTreeMap<Form, Reads>,
@@ -164,6 +169,9 @@ impl<'a> Coverer<'a> {
             prober: Prober::new(planner.session, needs)?,
             asked,
             wanted_values: WantedValues::of(filter.as_ref()),
+            timed: (filter.iter().flat_map(InRanges::among))
+                .find(|(_, columns)| matches!(columns[..], [_, key] if trace.is_series(key)))
+                .map(|(test, _)| test),
             why_no_file: None,
             summaries: BTreeMap::new(),
             raw: Reads::nothing(needs.time_field()),
@@ -401,7 +409,11 @@ impl<'a> Coverer<'a> {
         let named = (self.wanted_values.iter())
             .filter(|(column, _)| dimensions.iter().any(|it| it == column && series.contains(it)));
         let shares = named.map(|(_, values)| values.values() as f64 / VALUES_PER_SERIES_COLUMN);
-        rollup.part.rows as f64 * shares.fold(1.0, f64::min)
+        let of_timed = self.timed.map_or(f64::INFINITY, |test| {
+            let series = test.times_of_keys().filter(|it| it.touches(&source.span));
+            series.count() as f64 * CELLS_OF_A_TIMED_SERIES
+        });
+        of_timed.min(rollup.part.rows as f64 * shares.fold(1.0, f64::min))
     }
 
     fn cheapest(

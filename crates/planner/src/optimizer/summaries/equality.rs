@@ -90,10 +90,9 @@ impl Equality {
 
     async fn search(&self, planning: &Planning, packs: &Indexes) -> Result<Option<SeriesTimes>> {
         let query = |step| self.cells_with_it(&Planner::new(&planning.state, packs, &[]), step);
-        let Some(times) = self.relaxed.buckets(planning, (query, &[]), None, u64::MAX).await?
-        else {
-            return Ok(None);
-        };
+        let bytes_at = |it: &SeriesTimes| it.bytes(&planning.state, &self.relaxed.trace);
+        let times = self.relaxed.buckets(planning, (query, &[]), None, u64::MAX, bytes_at);
+        let Some(times) = times.await? else { return Ok(None) };
         let (_, left) = times.rows(&planning.state, (&self.trace, &self.relaxed.time_field), "")?;
         Ok(left.beat_a_swarm().then_some(times))
     }

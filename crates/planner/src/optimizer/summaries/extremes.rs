@@ -19,7 +19,9 @@
 //!
 //! `min(ts) ... WHERE battery < 3.3` is found in the same way where there is no histogram to ask, or only
 //! a large one: a cell's minimum tells whether any of its rows passes, and the first such bucket is read.
+//! That is from its histogram if it has one, which for a day of one series is a page or two.
 
+use apiary_dialect::session;
 use apiary_exec::tree::{PlanWalk, Walk};
 use datafusion::common::Result;
 use datafusion::common::tree_node::{Transformed, TransformedResult};
@@ -33,7 +35,7 @@ use futures::future::try_join_all;
 
 use super::join_back::JoinBack;
 use super::lineage::{Above, Trace, mentions, table_column, with_input};
-use super::narrowing::{self, MOST_SEARCHES, Searched};
+use super::narrowing::{self, MOST_SEARCHES, Searched, step_bytes};
 use super::needs::Needs;
 use super::ranking::Wanted;
 use super::readings::without_added_zero;
@@ -232,13 +234,20 @@ impl<'a> Picker<'a> {
         }
         // A ranking reads the ragged ends of the range too, and those may be most of the work.
         let most_rows = if as_it_is.beat_a_swarm() { as_it_is.read_rows() / 2 } else { u64::MAX };
-        let each = self.wanted.iter().map(|it| it.times(planning, packs, &searched, most_rows));
+        let bytes_at = |times: &SeriesTimes| match self.of_histograms(planning, packs, times)? {
+            Some((_, report)) => Ok(report.bytes()),
+            None => times.bytes(&planning.state, &searched.trace),
+        };
+        let times_of = |it| Wanted::times(it, planning, packs, &searched, most_rows, bytes_at);
+        let each = self.wanted.iter().map(times_of);
         let each: Option<Vec<_>> = try_join_all(Vec::from_iter(each)).await?.into_iter().collect();
         let Some(times) = each.and_then(|it| it.into_iter().reduce(SeriesTimes::union)) else {
             return Ok(None);
         };
         let narrowed = self.only_at(planning, packs, &times)?;
-        Ok(narrowed.filter(|(_, report)| report.saving() >= as_it_is.saving()).map(|_| times))
+        let is_better =
+            |it: &Report| it.saving() >= as_it_is.saving() || it.bytes() < as_it_is.bytes();
+        Ok(narrowed.filter(|(_, report)| is_better(report)).map(|_| times))
     }
 
     /// The input, if a reading of its table decides which rows are picked.
@@ -273,10 +282,41 @@ impl<'a> Picker<'a> {
 
     /// The plan, with only the rows at `times` coming from the table.
     fn only_at(&self, planning: &Planning, packs: &Indexes, times: &SeriesTimes) -> Rewritten {
+        if let Some(rewritten) = self.of_histograms(planning, packs, times)? {
+            return Ok(Some(rewritten));
+        }
         let planner = Planner::new(&planning.state, packs, &[]);
         let Some((trace, needs)) = planner.trace(self.input())? else { return Ok(None) };
         let why = "rollups find the highest or lowest values";
         self.over(&trace, times.rows(&planning.state, (&trace, needs.time_field()), why)?)
+    }
+
+    /// The plan over the summaries of those `times`, if it picks by time, and they cost less than the rows would.
+    fn of_histograms(
+        &self,
+        planning: &Planning,
+        packs: &Indexes,
+        times: &SeriesTimes,
+    ) -> Rewritten {
+        let planner = Planner::new(&planning.state, packs, &[]);
+        let Some(searched) = Searched::of(&planner, self.input())? else { return Ok(None) };
+        // The condition on time would drop the rows that have none.
+        if !self.wanted.iter().all(|it| it.is_by_time(&searched))
+            || searched.trace.rows_near_nulls(searched.time_field.name()) > 0
+        {
+            return Ok(None);
+        }
+        let raw_bytes = times.bytes(&planning.state, &searched.trace)?;
+        if raw_bytes <= step_bytes(planning) / SAVING {
+            return Ok(None);
+        }
+        let operator = with_input(self.operator, 0, searched.only(times)?)?;
+        let Some((plan, _)) = self.on(Some((operator, Report::default())))? else {
+            return Ok(None);
+        };
+        let draft = planner.draft(session::optimize_again(&planning.state, plan)?)?;
+        let is_cheaper = draft.report.cells() > 0 && draft.report.bytes() < raw_bytes;
+        Ok(is_cheaper.then_some((draft.plan.data, draft.report)))
     }
 
     /// The plan, with `rows` in place of the scan of `trace`.

@@ -36,8 +36,6 @@ const MOST_BUCKETS: usize = 1 << 16;
 const MOST_FINE_BUCKETS: u64 = 2_048;
 /// A thin link carries so much in the two round trips of one more step.
 const STEP_BYTES: u64 = 4 << 20;
-/// Of a summary that is read for a few series, about so many cells are fetched.
-const CELLS_OF_A_FEW_SERIES: u64 = 8 << 10;
 
 const TIME: &str = "time{}";
 
@@ -189,6 +187,12 @@ impl Searched {
         self.trace.graft(&self.plan, leaf.build()?, &extra)
     }
 
+    /// The plan with its own columns, for only what has been `found`.
+    pub(super) fn only(&self, found: &SeriesTimes) -> Result<LogicalPlan> {
+        let rows = LogicalPlanBuilder::from(self.rows(&self.asked, Some(found))?);
+        rows.project(self.plan.schema().columns().into_iter().map(Expr::from))?.build()
+    }
+
     /// The series columns that can be keys, in the order of the table's.
     fn series(&self) -> Vec<String> {
         let all = self.trace.table.snapshot.definition().options.series.iter();
@@ -233,25 +237,25 @@ impl Searched {
     }
 
     /// The buckets that `query` finds, within any that have been `found` already. A step may not read `most_rows` or
-    /// more, nor be heavy work.
+    /// more, nor be heavy work. `bytes_at` says what the answer would cost, given what has been found.
     pub(super) async fn buckets(
         &self,
         planning: &Planning,
         (query, groups): (impl Fn(Step) -> Result<Draft>, &[Expr]),
         mut found: Option<SeriesTimes>,
         most_rows: u64,
+        bytes_at: impl Fn(&SeriesTimes) -> Result<u64>,
     ) -> Result<Option<SeriesTimes>> {
         let mut levels = self.levels(planning, groups)?;
         for _ in 0..MOST_STEPS {
-            let raw_bytes = found.as_ref().map(|it| it.bytes(&planning.state, &self.trace));
-            let raw_bytes = raw_bytes.transpose()?;
-            if raw_bytes.is_some_and(|it| it <= step_bytes(planning)) {
+            let bytes_left = found.as_ref().map(&bytes_at).transpose()?;
+            if bytes_left.is_some_and(|it| it <= step_bytes(planning)) {
                 break;
             }
             let next = self.next_step(
                 planning,
                 (&query, &levels),
-                (found.as_ref(), raw_bytes),
+                (found.as_ref(), bytes_left),
                 most_rows,
             )?;
             let Some((number, draft)) = next else { break };
@@ -267,19 +271,19 @@ impl Searched {
     }
 
     /// The number of the first of `levels` that is cheap, or else of the cheapest, and `query` at that level. It must
-    /// be worth its cost beside the `raw_bytes` of what has been `found`.
+    /// be worth its cost beside the `bytes_left` in what has been `found`.
     fn next_step(
         &self,
         planning: &Planning,
         (query, levels): (&impl Fn(Step) -> Result<Draft>, &[Level]),
-        (found, raw_bytes): (Option<&SeriesTimes>, Option<u64>),
+        (found, bytes_left): (Option<&SeriesTimes>, Option<u64>),
         most_rows: u64,
     ) -> Result<Option<(usize, Draft)>> {
         let times = match found {
             Some(found) => found.of_any_series(),
             None => self.trace.summarised_times(&planning.state)?.within(&self.asked),
         };
-        let mut cheapest = (raw_bytes.map_or(u64::MAX, |it| it / 2), None);
+        let mut cheapest = (bytes_left.map_or(u64::MAX, |it| it / 2), None);
         for (number, level) in levels.iter().enumerate() {
             let buckets = times.micros() / level.granularity.micros() as u64;
             if level.granularity < Granularity::HOUR && buckets > MOST_FINE_BUCKETS {
@@ -289,9 +293,8 @@ impl Searched {
             if !draft.report.beat_a_swarm() || draft.report.read_rows() >= most_rows {
                 continue;
             }
-            let of_a_few = found.is_some_and(SeriesTimes::is_by_series);
-            let bytes = draft.report.bytes(of_a_few.then_some(CELLS_OF_A_FEW_SERIES));
-            if bytes <= step_bytes(planning).max(raw_bytes.unwrap_or(0) / 16).min(cheapest.0) {
+            let bytes = draft.report.bytes();
+            if bytes <= step_bytes(planning).max(bytes_left.unwrap_or(0) / 16).min(cheapest.0) {
                 return Ok(Some((number, draft)));
             }
             if bytes < cheapest.0 {
@@ -310,11 +313,13 @@ impl Searched {
         let (micros, Range { start, end }) = (level.granularity.micros(), self.asked.clone());
         let range = Stretches::from(start..end).widened(micros).hull().unwrap_or(start..end);
         let stride = lit(ScalarValue::new_interval_mdn(0, 0, micros * 1_000));
+        let first_whole = if range.start == start { i64::MIN } else { start };
+        let after_whole = if range.end == end { i64::MAX } else { end.saturating_sub(micros - 1) };
         Ok(Step {
             rows: self.rows(&range, found.map(|it| it.widened(micros)).as_ref())?,
             bucket: planning.state.scalar_functions()["date_bin"].call(vec![stride, Self::time()]),
             key: level.key.as_deref().map(Self::key),
-            whole: start..if end == i64::MAX { end } else { end.saturating_sub(micros - 1) },
+            whole: first_whole..after_whole,
         })
     }
 

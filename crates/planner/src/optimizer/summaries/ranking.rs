@@ -54,13 +54,15 @@ impl Wanted {
         self.order.first().is_some_and(|key| searched.is_time(&key.expr))
     }
 
-    /// When these rows of `searched` are. No step may read `most_rows` or more.
+    /// When these rows of `searched` are. No step may read `most_rows` or more. `bytes_at` says what the answer would
+    /// cost, given some times.
     pub(super) async fn times(
         &self,
         planning: &Planning,
         packs: &Indexes,
         searched: &Searched,
         most_rows: u64,
+        bytes_at: impl Fn(&SeriesTimes) -> Result<u64>,
     ) -> Result<Option<SeriesTimes>> {
         let draft = |plan| {
             let plan = session::optimize_again(&planning.state, plan)?;
@@ -78,8 +80,7 @@ impl Wanted {
                     && of_copies.is_some()
                     && of_copies != best.0
                     && let Some(finer) = instants(of_copies)?
-                    && finer.1.report.bytes(None)
-                        <= best.1.report.bytes(None) + step_bytes(planning)
+                    && finer.1.report.bytes() <= best.1.report.bytes() + step_bytes(planning)
                 {
                     best = finer;
                 }
@@ -88,7 +89,7 @@ impl Wanted {
         }
         let ranking = |step| draft(self.best_buckets(planning, searched, step)?);
         let found = self.best_files(planning, searched)?.map(SeriesTimes::from);
-        searched.buckets(planning, (ranking, &self.groups), found, most_rows).await
+        searched.buckets(planning, (ranking, &self.groups), found, most_rows, bytes_at).await
     }
 
     /// The times of the files that may have these rows, if every row with a value is in the running for the same places.

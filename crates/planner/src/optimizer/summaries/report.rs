@@ -94,11 +94,11 @@ impl Report {
         self.cells().saturating_sub(self.0.iter().map(|it| it.skipped_cells).sum())
     }
 
-    /// About how many bytes are fetched, if of each summary no more than `most_cells` are.
-    pub(super) fn bytes(&self, most_cells: Option<u64>) -> u64 {
+    /// About how many bytes are fetched.
+    pub(super) fn bytes(&self) -> u64 {
         let objects: u64 = self.0.iter().map(|it| it.objects).sum();
-        let cells = self.fetched_cells().min(most_cells.map_or(u64::MAX, |it| it * objects));
-        (cells + self.read_rows() - self.cells()) * ROW_BYTES + objects * OBJECT_BYTES
+        (self.fetched_cells() + self.read_rows() - self.cells()) * ROW_BYTES
+            + objects * OBJECT_BYTES
     }
 
     /// Whether some scan reads no summary at all.

@@ -93,10 +93,6 @@ impl SeriesTimes {
         self.by_value.values().flat_map(Stretches::ranges).cloned().collect()
     }
 
-    pub(super) fn is_by_series(&self) -> bool {
-        self.column.is_some()
-    }
-
     /// All of each aligned bucket of so many `micros` that it touches.
     pub(super) fn widened(&self, micros: i64) -> SeriesTimes {
         let by_value = self.by_value.iter().map(|(value, it)| (value.clone(), it.widened(micros)));

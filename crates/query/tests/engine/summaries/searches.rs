@@ -178,3 +178,49 @@ async fn a_slow_search_is_not_given_up_for_a_scan() {
     let (plan, ()) = tokio::join!(explain(&node, sql), healed);
     assert!(plan.contains("highest or lowest"), "{plan}");
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_first_row_beyond_a_limit_comes_from_the_histograms_of_the_buckets_that_were_found() {
+    let usual = farm().await;
+    let nodes = [0, 2_000, 20_000].map(|cells| {
+        let mut node = Node::start(&usual.store);
+        node.engine = node.engine.clone().searching_above(cells);
+        node
+    });
+    let rows = [
+        "readings WHERE heat > 7.5 AND heat < 50".into(),
+        format!("readings WHERE heat <= -8 AND heat <> -999 AND sensor LIKE '%1%' AND {RANGE}"),
+        "readings JOIN fields USING (field) WHERE shed = 1 AND heat > 9 AND ts >= '2026-10-24T02:00'".into(),
+        "readings WHERE heat > 100".to_owned(),
+    ];
+    let shapes = [
+        "SELECT field, min(ts) FROM ? GROUP BY 1 ORDER BY 1",
+        "SELECT sensor, min(ts), max(ts) FROM ? GROUP BY 1 ORDER BY 1",
+        "SELECT max(ts) FROM ?",
+        "SELECT DISTINCT ON (sensor) sensor, ts FROM ? ORDER BY sensor, ts DESC",
+        "SELECT field, ts, sensor, heat FROM ?
+         QUALIFY row_number() OVER (PARTITION BY field ORDER BY ts, sensor, heat) = 1 ORDER BY 1",
+    ];
+    let changes = [
+        "SELECT 1",
+        "INSERT INTO readings VALUES ('2026-10-24T00:41:08', 1, 's1', 10, 2, 0), ('2026-10-24T19:20', 4, 's11', -9, 2, 0)",
+        "INSERT INTO readings VALUES (NULL, 77, 'lost', 11, 9, NULL)",
+    ];
+    let mut from_histograms = BTreeSet::new();
+    for change in changes {
+        usual.must(change).await;
+        for (rows, shape) in rows.iter().flat_map(|rows| shapes.map(|it| (rows, it))) {
+            let sql = shape.replace('?', rows);
+            let right = answer(&usual, &sql, true).await.expect(&sql);
+            for node in &nodes {
+                assert_eq!(answer(node, &sql, false).await.expect(&sql), right, "{sql}");
+                let plan = node.ask(&format!("EXPLAIN {sql}")).await.unwrap().concat();
+                if plan.contains("in_ranges") && plan.contains("histogram of heat") {
+                    from_histograms.insert(shape);
+                }
+            }
+        }
+    }
+    let expected = [shapes[0], shapes[3]];
+    assert!(expected.iter().all(|it| from_histograms.contains(it)), "{from_histograms:#?}");
+}
