@@ -92,7 +92,7 @@ pub use runs::Runs;
 pub use series_order::Direction;
 pub use share::Share;
 pub use top_k_pruning::TopK;
-pub use vector::{Mask, Vector, VectorStream, Vectors, as_batches};
+pub use vector::{Dictionary, Mask, Vector, VectorStream, Vectors, as_batches};
 
 /// Opening a file costs about as much CPU as decoding this many rows.
 const ROWS_PER_OPEN: u64 = 2_000;

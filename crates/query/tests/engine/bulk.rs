@@ -1,14 +1,16 @@
 //! Large answers whose keys each have few values, which are grouped and sorted by their ranks.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use crate::{Node, store};
 
 const ROWS: i64 = 200_000;
 
-/// The hour, the name and the value of row `n`.
-fn row(n: i64) -> (Option<i64>, Option<String>, Option<i64>) {
+/// An hour, a name and a value.
+type Row = (Option<i64>, Option<String>, Option<i64>);
+
+fn row(n: i64) -> Row {
     let hour = (n % 101 != 0).then_some(n * 7 % 599 - 300);
     let name = (n % 103 != 0).then(|| format!("a name too long to be inlined {}", n % 151));
     (hour, name, (n % 3 != 0).then_some(n))
@@ -57,4 +59,28 @@ async fn rows_are_sorted_alike_whether_or_not_a_key_has_too_many_values_to_rank(
     assert!(node.ask(sql).await.unwrap().into_iter().eq(expected));
     let sql = "SELECT x FROM t ORDER BY name, hour DESC NULLS LAST, x NULLS FIRST";
     assert!(node.ask(sql).await.unwrap().into_iter().eq(rows.iter().map(|it| text(it.2))));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_distinct_buckets_of_each_series_are_each_found_once_however_many_they_are() {
+    let node = node().await;
+    // The second has too many times for a bit each, though not in its first rows.
+    for (column, seconds) in [("hour", (|it| it.0) as fn(&Row) -> _), ("x", |it| it.2)] {
+        let pairs = BTreeSet::from_iter((0..ROWS).map(row).map(|it| (seconds(&it), it.1)));
+        let mut totals = BTreeMap::<_, (u64, i64)>::new();
+        for (seconds, name) in pairs {
+            let (count, sum) = totals.entry(name).or_default();
+            (*count, *sum) = (*count + 1, *sum + seconds.unwrap_or(7));
+        }
+        let expected =
+            totals.into_iter().map(|(name, (n, sum))| format!("{} {n} {sum}", text(name)));
+        let sql = format!(
+            "SELECT name, count(*), sum(coalesce(to_unixtime(at), 7))
+             FROM (SELECT DISTINCT to_timestamp({column}) AS at, name, to_timestamp({column})::date FROM t)
+             GROUP BY 1 ORDER BY 1 NULLS FIRST"
+        );
+        assert_eq!(node.ask(&sql).await.unwrap(), Vec::from_iter(expected));
+        let plan = node.ask(&format!("EXPLAIN ANALYZE {sql}")).await.unwrap().concat();
+        assert!(plan.contains("DistinctExec"), "{plan}");
+    }
 }

@@ -46,6 +46,8 @@ use futures::stream::{self, BoxStream};
 use futures::{FutureExt, StreamExt, TryStreamExt};
 use parking_lot::Mutex;
 
+pub(super) use self::ranks::can_be_ranked;
+
 type Plan = Arc<dyn ExecutionPlan>;
 type Batches = BoxStream<'static, Result<RecordBatch>>;
 
@@ -69,7 +71,7 @@ pub fn wherever_it_suits(plan: Plan) -> Result<Option<Plan>> {
     Ok(plan.transformed.then_some(plan.data))
 }
 
-fn suits_hash_partitions(aggregate: &AggregateExec) -> bool {
+pub(super) fn suits_hash_partitions(aggregate: &AggregateExec) -> bool {
     matches!(aggregate.mode(), AggregateMode::Final | AggregateMode::FinalPartitioned)
         && !aggregate.group_expr().is_empty()
         && *aggregate.input_order_mode() == InputOrderMode::Linear
@@ -163,6 +165,15 @@ fn run_on(
     let feed = Arc::new(Feed { schema: Arc::clone(&schema), batches: Mutex::new(Some(batches)) });
     let input = StreamingTableExec::try_new(schema, vec![feed], None, [], false, None)?;
     with_children(Arc::clone(operator), vec![Arc::new(input)])?.execute(0, Arc::clone(context))
+}
+
+/// The same in bulk. `operator` must [suit](suits_hash_partitions) that.
+pub(super) fn run_in_bulk(
+    operator: Plan,
+    batches: Batches,
+    context: &Arc<TaskContext>,
+) -> Result<SendableRecordBatchStream> {
+    run_on(&BulkExec::of(operator), batches, context)
 }
 
 struct Feed {

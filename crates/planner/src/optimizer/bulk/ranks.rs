@@ -80,19 +80,21 @@ impl Ranked {
     }
 }
 
+/// Floats can be equal without being alike, and strings that are not views would be copied for each group.
+pub(in crate::optimizer) fn can_be_ranked(key: &DataType) -> bool {
+    use DataType::{Boolean, Date32, Timestamp, Utf8View};
+    key.is_integer() || matches!(key, Timestamp(..) | Date32 | Boolean | Utf8View)
+}
+
 /// The `keys` of `input` and its rows in their order, unless they do not suit or there is no room.
 fn ranked<'a>(
     keys: impl DoubleEndedIterator<Item = (&'a Arc<dyn PhysicalExpr>, SortOptions)> + Clone,
     input: &Gathered,
 ) -> Result<Option<(Vec<Ranked>, Vec<u32>)>> {
-    use DataType::{Boolean, Date32, Timestamp, Utf8View};
-    // Floats can be equal without being alike, and strings that are not views would be copied for each group.
-    let suits =
-        |it: DataType| it.is_integer() || matches!(it, Timestamp(..) | Date32 | Boolean | Utf8View);
     let schema = input.batches[0].schema();
     let row_bytes = keys.clone().count() * size_of::<u16>() + 2 * size_of::<u32>();
     let Ok(rows) = u32::try_from(input.rows) else { return Ok(None) };
-    if !keys.clone().all(|(key, _)| key.data_type(&schema).is_ok_and(suits))
+    if !keys.clone().all(|(key, _)| key.data_type(&schema).is_ok_and(|it| can_be_ranked(&it)))
         || !input.reserve(input.rows * row_bytes)
     {
         return Ok(None);

@@ -31,6 +31,7 @@ use futures::future::ready;
 use futures::{StreamExt, TryStreamExt};
 
 use super::aggregate::islands::IslandAggregateExec;
+use super::distinct::DistinctExec;
 use super::in_turn::InTurnExec;
 use super::{Expr, Plan, VectorSourceExec};
 use crate::optimizer::series_order::{SeriesAggregateExec, SeriesWindowExec};
@@ -44,6 +45,7 @@ pub(super) fn yields_vectors(plan: &Plan) -> bool {
         || plan.is::<SeriesWindowExec>()
         || plan.is::<SeriesAggregateExec>()
         || plan.is::<IslandAggregateExec>()
+        || plan.is::<DistinctExec>()
         || plan.is::<AsOfJoinExec>()
 }
 
@@ -68,6 +70,8 @@ pub fn vectors_of(
         aggregate.execute_as_vectors(partition, context)?
     } else if let Some(aggregate) = plan.downcast_ref::<IslandAggregateExec>() {
         aggregate.execute_as_vectors(partition, context)?
+    } else if let Some(distinct) = plan.downcast_ref::<DistinctExec>() {
+        distinct.execute_as_vectors(partition, context)?
     } else if let Some(join) = plan.downcast_ref::<AsOfJoinExec>() {
         join.execute_as_vectors(partition, context, vectors_of)?
     } else {

@@ -24,13 +24,15 @@
 //! Filters and projections are folded in here. A join to a small table becomes a [look-up](lookup),
 //! a partial [aggregate] works a run at a time, and a sort with a limit tells the scan [when to stop](top_k).
 //! All but the last also reach into a [union] of scans. Above a window or an as-of join, they are
-//! [computed](compute) in the same way from what that yields, and [islands] are finished as they end.
+//! [computed](compute) in the same way from what that yields, and [islands] are finished as they end. The [distinct]
+//! buckets of each series are kept as bits.
 //!
 //! This is done last of all, just before a plan or a task runs. So no other rule has to know of
 //! it, and only `EXPLAIN ANALYZE` shows it.
 
 mod aggregate;
 mod compute;
+mod distinct;
 pub mod grain;
 mod in_turn;
 mod lookup;
@@ -135,7 +137,8 @@ fn fuse_all(
             };
             fused.map(|it| union::in_place_of(&operator, it)).transpose()?
         };
-        Ok(fused.unwrap_or(operator))
+        let fused = fused.unwrap_or(operator);
+        Ok(distinct::in_place_of(&fused).unwrap_or(fused))
     };
     fused.boxed()
 }
