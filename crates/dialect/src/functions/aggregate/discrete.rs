@@ -227,13 +227,13 @@ impl Tallies {
     }
 }
 
-fn list(lengths: impl Iterator<Item = usize>, items: ArrayRef) -> ArrayRef {
+pub(super) fn list(lengths: impl Iterator<Item = usize>, items: ArrayRef) -> ArrayRef {
     let field = Arc::new(Field::new_list_field(items.data_type().clone(), true));
     Arc::new(ListArray::new(field, OffsetBuffer::from_lengths(lengths), items, None))
 }
 
 /// The rows that pass `filter` and have a value.
-fn kept(values: &ArrayRef, filter: Option<&BooleanArray>) -> NullBuffer {
+pub(super) fn kept(values: &ArrayRef, filter: Option<&BooleanArray>) -> NullBuffer {
     NullBuffer::union(passing(filter).as_ref(), values.logical_nulls().as_ref())
         .unwrap_or_else(|| NullBuffer::new_valid(values.len()))
 }

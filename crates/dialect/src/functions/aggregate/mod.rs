@@ -46,7 +46,7 @@ use self::metered::metered;
 use self::nans::OneNan;
 use self::quantile::Quantile;
 pub use self::sums::out_of_range;
-use self::texts::DistinctTexts;
+use self::texts::{DistinctTexts, GroupedTexts};
 use crate::time_series;
 
 /// Every aggregate function.
@@ -272,6 +272,7 @@ impl AggregateUDFImpl for Amended {
 
     fn groups_accumulator_supported(&self, call: AccumulatorArgs) -> bool {
         match self.unless_sliding(&call) {
+            _ if GroupedTexts::suit(self.name(), &call) => true,
             Ok(Some(_)) => !call.is_distinct,
             _ => self.original.groups_accumulator_supported(call),
         }
@@ -283,6 +284,9 @@ impl AggregateUDFImpl for Amended {
     ) -> Result<Box<dyn GroupsAccumulator>> {
         if let Some(wins) = self.extreme(call.expr_fields) {
             return Ok(extreme::grouped(call.return_type(), wins));
+        }
+        if GroupedTexts::suit(self.name(), &call) {
+            return Ok(Box::new(GroupedTexts::new()?));
         }
         Ok(Box::new(OneNan(match self.unless_sliding(&call)? {
             Some(ours) => ours.grouped(call.return_type()),
