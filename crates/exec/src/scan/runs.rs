@@ -42,13 +42,19 @@ impl Runs {
     fn by<T: Copy>(values: &[T], are_equal: impl Fn(T, T) -> bool) -> Option<Runs> {
         let (mut ends, mut end) = (Vec::new(), 0);
         while let Some(&first) = values.get(end) {
-            if ends.len() > TRIAL_RUNS + end / LEAST_MEAN_ROWS {
+            if Runs::are_short(&ends) {
                 return None;
             }
             end += count_leading(&values[end..], |value| are_equal(value, first));
             ends.push(end as u32);
         }
         Some(Runs::ending_at(ends))
+    }
+
+    /// Whether the runs that have these `ends` so far are too short to go on with.
+    #[inline]
+    pub(super) fn are_short(ends: &[u32]) -> bool {
+        ends.last().is_some_and(|&end| ends.len() > TRIAL_RUNS + end as usize / LEAST_MEAN_ROWS)
     }
 
     /// The longest runs that cross the end of no run of `self` or of `other`.

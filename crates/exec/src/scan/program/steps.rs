@@ -158,13 +158,16 @@ impl Table {
     }
 
     /// The function of `column`, if that is times. They rise within each series, so they stay in
-    /// one step for many rows.
+    /// one step for many rows, unless those are the cells of a rollup.
     pub(super) fn look_up(&self, column: &Vector) -> Option<Vector> {
         let Vector::Plain(times) = column else { return None };
         let times = times.as_primitive_opt::<TimestampMicrosecondType>()?;
         let times = (times.null_count() == 0).then(|| times.values())?;
         let (mut keys, mut ends, mut end) = (Vec::new(), Vec::new(), 0);
         while let Some(&time) = times.get(end) {
+            if Runs::are_short(&ends) {
+                return self.look_up_each(times);
+            }
             let next = self.starts.partition_point(|&start| start <= time);
             let first = self.starts[next.checked_sub(1)?];
             let last = self.starts.get(next).map_or(i64::MAX, |start| start - 1);
@@ -174,5 +177,19 @@ impl Table {
             ends.push(end as u32);
         }
         Some(Vector::Runs(Arc::clone(&self.values), keys.into(), Runs::ending_at(ends)))
+    }
+
+    /// A cell is in the step of the one before it as a rule, or else in the next.
+    fn look_up_each(&self, times: &[i64]) -> Option<Vector> {
+        let (starts, mut step, mut keys) = (&self.starts[..], 0, Vec::with_capacity(times.len()));
+        let has_begun = |step: usize, time: i64| starts.get(step).is_some_and(|&it| it <= time);
+        for &time in times {
+            step += usize::from(has_begun(step + 1, time));
+            if !has_begun(step, time) || has_begun(step + 1, time) {
+                step = starts.partition_point(|&start| start <= time).checked_sub(1)?;
+            }
+            keys.push(step as u32);
+        }
+        Some(Vector::of_keys(&self.values, keys.into()))
     }
 }
