@@ -7,6 +7,7 @@
 #![allow(missing_docs, reason = "items are public only for the other crates of the query engine")]
 
 mod bare_parameters;
+mod constant_arrays;
 pub mod declarations;
 pub mod functions;
 mod hidden_columns;

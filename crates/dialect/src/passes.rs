@@ -29,6 +29,7 @@ use datafusion::sql::sqlparser::ast::Statement;
 use futures::FutureExt;
 use futures::future::BoxFuture;
 
+use crate::constant_arrays::ListConstantArrays;
 use crate::functions::grouping_sets::NameGroupingKeys;
 use crate::hidden_columns::{OrderHiddenKeys, with_join_keys_as_columns};
 use crate::limits::expansion::check_expansion;
@@ -210,6 +211,8 @@ pub(crate) fn logical_rules() -> Vec<Arc<dyn OptimizerRule + Send + Sync>> {
         rules.map(KeepNullKeys::around).map(ForgetDependencies::around).collect();
     let joins_totals = rules.iter().position(|it| it.name() == "scalar_subquery_to_join");
     rules.insert(joins_totals.expect("DataFusion has that rule"), Arc::new(FoldConstantTotals));
+    let folds = rules.iter().position(|it| it.name() == "simplify_expressions");
+    rules.insert(folds.expect("DataFusion has that rule") + 1, Arc::new(ListConstantArrays));
     rules.insert(0, Arc::new(KeepListsApart));
     rules.insert(0, Arc::new(CheckConstants));
     let ours = Arc::new(PushFiltersBelowAsOfJoins(Arc::new(PushFiltersAboveTotals::default())));

@@ -3,6 +3,8 @@
 //! DataFusion decides when to spill by the size of the rows alone. It then works out the keys of all
 //! of them at once in order to merge them, and fails if those do not fit. So such keys are made columns
 //! for as long as the sort lasts.
+//!
+//! A sort with a large `LIMIT` could not spill at all. It is run as a whole sort of the rows that pass a [sieve](super::sieve).
 
 use std::fmt;
 use std::sync::Arc;
@@ -12,7 +14,8 @@ use datafusion::common::tree_node::TreeNodeRecursion;
 use datafusion::execution::{SendableRecordBatchStream, TaskContext};
 use datafusion::physical_expr::expressions::Column;
 use datafusion::physical_expr::{LexOrdering, PhysicalExpr};
-use datafusion::physical_plan::metrics::MetricsSet;
+use datafusion::physical_plan::limit::LimitStream;
+use datafusion::physical_plan::metrics::{BaselineMetrics, ExecutionPlanMetricsSet, MetricsSet};
 use datafusion::physical_plan::projection::ProjectionExec;
 use datafusion::physical_plan::sorts::sort::SortExec;
 use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
@@ -24,9 +27,17 @@ use futures::StreamExt;
 
 use super::{Guard, Plan};
 
-/// `operator`, which if it is such a sort counts its keys.
+/// A sort may keep so many of its first rows in a heap.
+pub const MOST_HEAPED_ROWS: usize = 10_000;
+
+/// Whether `sort` is run in a way that can spill.
+pub(super) fn spills(sort: &SortExec) -> bool {
+    sort.fetch().is_none_or(|rows| rows > MOST_HEAPED_ROWS)
+}
+
+/// `operator`, which if it is such a sort counts its keys, and can spill.
 pub fn counting_keys(operator: Plan) -> Result<Plan> {
-    let Some(sort) = operator.downcast_ref::<SortExec>().filter(|it| it.fetch().is_none()) else {
+    let Some(sort) = operator.downcast_ref::<SortExec>().filter(|it| spills(it)) else {
         return Ok(operator);
     };
     let (schema, mut order) = (sort.input().schema(), sort.expr().to_vec());
@@ -34,20 +45,26 @@ pub fn counting_keys(operator: Plan) -> Result<Plan> {
     let names = schema.fields().iter().map(|field| field.name()).enumerate();
     let mut columns = Vec::from_iter(names.map(|(at, name)| (column(name, at), name.clone())));
     for key in order.iter_mut().filter(|key| !key.expr.is::<Column>()) {
-        if key.expr.data_type(&schema)?.primitive_width().is_none() {
+        if sort.fetch().is_some() || key.expr.data_type(&schema)?.primitive_width().is_none() {
             let name = format!("sort_key${}", columns.len());
             let computed = std::mem::replace(&mut key.expr, column(&name, columns.len()));
             columns.push((computed, name));
         }
     }
-    let Some(order) = LexOrdering::new(order).filter(|_| columns.len() > schema.fields().len())
-    else {
+    let is_wider = columns.len() > schema.fields().len();
+    let Some(order) = LexOrdering::new(order).filter(|_| is_wider || sort.fetch().is_some()) else {
         return Ok(operator);
     };
-    let wider = ProjectionExec::try_new(columns, Guard::Slice.on(Arc::clone(sort.input())))?;
-    let wider = Guard::Weigh { after_bytes: 0 }.on(Arc::new(wider));
+    let mut input = Arc::clone(sort.input());
+    if is_wider {
+        let wider = ProjectionExec::try_new(columns, Guard::Slice.on(input))?;
+        input = Guard::Weigh { after_bytes: 0 }.on(Arc::new(wider));
+    }
+    if let Some(rows) = sort.fetch() {
+        input = Guard::Sieve { order: order.clone(), rows }.on(input);
+    }
     let keyed =
-        SortExec::new(order, wider).with_preserve_partitioning(sort.preserve_partitioning());
+        SortExec::new(order, input).with_preserve_partitioning(sort.preserve_partitioning());
     Ok(Arc::new(KeyedSortExec { sort: operator, keyed }))
 }
 
@@ -55,7 +72,7 @@ pub fn counting_keys(operator: Plan) -> Result<Plan> {
 #[derive(Debug)]
 struct KeyedSortExec {
     sort: Plan,
-    /// The same, with the keys as its last columns.
+    /// The same, with the keys as its last columns, and no limit.
     keyed: SortExec,
 }
 
@@ -74,7 +91,13 @@ impl ExecutionPlan for KeyedSortExec {
         let columns = Vec::from_iter(0..self.schema().fields().len());
         let rows =
             self.keyed.execute(partition, context)?.map(move |it| Ok(it?.project(&columns)?));
-        Ok(Box::pin(RecordBatchStreamAdapter::new(self.schema(), rows)))
+        let rows = Box::pin(RecordBatchStreamAdapter::new(self.schema(), rows));
+        let unseen = BaselineMetrics::new(&ExecutionPlanMetricsSet::new(), partition);
+        Ok(Box::pin(LimitStream::new(rows, 0, self.fetch(), unseen)))
+    }
+
+    fn fetch(&self) -> Option<usize> {
+        self.sort.fetch()
     }
 
     fn name(&self) -> &str {
@@ -116,6 +139,8 @@ impl ExecutionPlan for KeyedSortExec {
 #[cfg(test)]
 mod tests {
     use apiary_exec::tree::Walk;
+    use arrow::array::AsArray;
+    use arrow::datatypes::Int64Type;
     use datafusion::execution::memory_pool::FairSpillPool;
     use datafusion::execution::runtime_env::RuntimeEnvBuilder;
     use datafusion::physical_plan::collect;
@@ -139,5 +164,22 @@ mod tests {
         assert!(
             plan.exists(|it| Ok(it.metrics().and_then(|it| it.spill_count()) > Some(0))).unwrap()
         );
+    }
+
+    #[tokio::test]
+    async fn a_sort_with_a_limit_spills_only_if_the_rows_that_it_wants_do_not_fit() {
+        let pool = Arc::new(FairSpillPool::new(16 << 20));
+        let runtime = RuntimeEnvBuilder::new().with_memory_pool(pool).build_arc().unwrap();
+        let session = SessionContext::new_with_state(session::state(session::config(1), runtime));
+        // The best rows come last.
+        for (limit, spills) in [(20_000, false), (1_500_000, true)] {
+            let sql = format!("SELECT -value AS n FROM range(2000000) ORDER BY n LIMIT {limit}");
+            let plan = session.sql(&sql).await.unwrap().create_physical_plan().await.unwrap();
+            let rows = collect(Arc::clone(&plan), session.task_ctx()).await.unwrap();
+            let numbers = rows.iter().flat_map(|it| it.column(0).as_primitive::<Int64Type>());
+            assert!(numbers.flatten().eq((-1_999_999..).take(limit)));
+            let has_spilt = |it: &Plan| Ok(it.metrics().and_then(|it| it.spill_count()) > Some(0));
+            assert_eq!(plan.exists(has_spilt).unwrap(), spills);
+        }
     }
 }

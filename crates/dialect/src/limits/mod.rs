@@ -9,6 +9,7 @@ mod loop_join;
 pub mod parsing;
 mod partition_window;
 mod searches;
+mod sieve;
 mod views;
 mod wide_rows;
 
@@ -20,8 +21,8 @@ use datafusion::common::Result;
 use datafusion::common::config::ConfigOptions;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNodeRecursion};
 use datafusion::execution::{SendableRecordBatchStream, TaskContext};
-use datafusion::physical_expr::PhysicalExpr;
 use datafusion::physical_expr::window::StandardWindowExpr;
+use datafusion::physical_expr::{LexOrdering, PhysicalExpr};
 use datafusion::physical_optimizer::PhysicalOptimizerRule;
 use datafusion::physical_plan::joins::{CrossJoinExec, HashJoinExec, NestedLoopJoinExec};
 use datafusion::physical_plan::recursive_query::RecursiveQueryExec;
@@ -32,7 +33,7 @@ use futures::StreamExt;
 
 pub use self::calls::{LimitCalls, as_limited, limit_constant};
 pub use self::cancellation_check::{real_condition, without_cancellation_check};
-pub use self::keyed_sort::counting_keys;
+pub use self::keyed_sort::{MOST_HEAPED_ROWS, counting_keys};
 use self::loop_join::LoopJoinExec;
 pub use self::partition_window::PartitionWindowAggExec;
 pub use self::views::NoViewsInWindows;
@@ -94,6 +95,8 @@ enum Guard {
     Slice,
     /// Notes how wide those are, once they have come to so many bytes.
     Weigh { after_bytes: usize },
+    /// Drops [some rows](sieve) that are not among the first so many in an order.
+    Sieve { order: LexOrdering, rows: usize },
 }
 
 impl Guard {
@@ -131,6 +134,7 @@ impl ExecutionPlan for GuardExec {
         let mut input = self.input.execute(partition, Arc::clone(&context))?;
         let batches = match self.guard {
             Guard::Slice => return Ok(wide_rows::slice(input)),
+            Guard::Sieve { ref order, rows } => return sieve::sift(input, (order, rows), &context),
             Guard::Weigh { after_bytes } => {
                 let batch_rows = context.session_config().batch_size();
                 return Ok(wide_rows::note_weights(input, batch_rows, after_bytes));
@@ -159,6 +163,7 @@ impl ExecutionPlan for GuardExec {
             Guard::Meter => "MeterExec",
             Guard::Slice => "SliceExec",
             Guard::Weigh { .. } => "WeighExec",
+            Guard::Sieve { .. } => "SieveExec",
         }
     }
 

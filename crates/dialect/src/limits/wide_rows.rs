@@ -64,7 +64,7 @@ pub fn weighing_wide_rows(plan: Plan, options: &ConfigOptions) -> Result<Plan> {
 fn weighed(plan: Plan, is_held: bool, batch_rows: usize) -> Result<Plan> {
     let sort = plan.downcast_ref::<SortExec>();
     // One with a limit keeps few rows, and must stay next to its scan in order to stop that.
-    let sorts_all = sort.is_some_and(|sort| sort.fetch().is_none());
+    let sorts_all = sort.is_some_and(super::keyed_sort::spills);
     let keys = plan.downcast_ref::<AggregateExec>().map_or(&[][..], |it| it.group_expr().expr());
     let outputs = plan.downcast_ref::<ProjectionExec>().filter(|_| is_held);
     let outputs = outputs.into_iter().flat_map(|it| it.expr()).map(|it| &it.expr);

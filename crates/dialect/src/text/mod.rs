@@ -2,5 +2,6 @@
 //!
 //! This is for casts within a query. An answer's columns are written as ISO 8601 elsewhere.
 
+pub(crate) mod chains;
 pub mod parse;
 pub mod print;

@@ -11,10 +11,10 @@ use std::sync::Arc;
 
 use arrow::datatypes::{DataType, Schema};
 use datafusion::logical_expr::Operator;
-use datafusion::physical_expr::PhysicalExpr;
 use datafusion::physical_expr::expressions::{
     BinaryExpr, CastExpr, Column, InListExpr, IsNotNullExpr, IsNullExpr, LikeExpr, Literal,
 };
+use datafusion::physical_expr::{PhysicalExpr, conjunction};
 
 type Expr = Arc<dyn PhysicalExpr>;
 
@@ -28,7 +28,7 @@ pub fn trustworthy_given(filter: &Expr, schema: &Schema, no_nan: &[usize]) -> Op
     let connective = (filter.downcast_ref::<BinaryExpr>())
         .filter(|binary| matches!(binary.op(), Operator::And | Operator::Or));
     let Some(binary) = connective else {
-        return is_sound(filter, schema, no_nan).then(|| Arc::clone(filter));
+        return is_sound(filter, schema, no_nan).then(|| between_its_ends(filter));
     };
     let reduce = |side| trustworthy_given(side, schema, no_nan);
     match (reduce(binary.left()), reduce(binary.right())) {
@@ -36,6 +36,27 @@ pub fn trustworthy_given(filter: &Expr, schema: &Schema, no_nan: &[usize]) -> Op
         (left, right) if *binary.op() == Operator::And => left.or(right),
         _ => None,
     }
+}
+
+/// `test`, and if it is a list of numbers or times that DataFusion gives up on, a range around them.
+fn between_its_ends(test: &Expr) -> Expr {
+    const LONGEST_PRUNED_LIST: usize = 20;
+    let list = test.downcast_ref::<InListExpr>();
+    let Some(list) = list.filter(|it| it.len() > LONGEST_PRUNED_LIST && !it.negated()) else {
+        return Arc::clone(test);
+    };
+    let values = list.list().iter().filter_map(|it| it.downcast_ref().map(Literal::value));
+    let values = values.filter(|it| {
+        !it.is_null() && (it.data_type().is_integer() || it.data_type().is_temporal())
+    });
+    let least = values.clone().reduce(|a, b| if b < a { b } else { a });
+    let greatest = values.reduce(|a, b| if b > a { b } else { a });
+    let ends = [(Operator::GtEq, least), (Operator::LtEq, greatest)].into_iter();
+    let bounds = ends.filter_map(|(operator, end)| {
+        let end = Arc::new(Literal::new(end?.clone()));
+        Some(Arc::new(BinaryExpr::new(Arc::clone(list.expr()), operator, end)) as Expr)
+    });
+    conjunction(bounds.chain([Arc::clone(test)]))
 }
 
 fn is_sound(test: &Expr, schema: &Schema, no_nan: &[usize]) -> bool {

@@ -7,11 +7,12 @@ use datafusion::common::tree_node::Transformed;
 use datafusion::logical_expr::LogicalPlan;
 
 use super::pre_evaluation::{self, Phase};
-use super::summaries::{self, Report, partials};
+use super::summaries::{self, Report, partials, series_keys};
 use super::{
-    Planning, Refined, as_of, first_of_key, group_constants, low_memory, ranked_limit,
-    single_value, time_differences,
+    Planning, Refined, as_of, first_of_key, group_constants, low_memory, open_ends, ranked_limit,
+    single_value, spellings, time_differences,
 };
+use crate::summary::packs::Indexes;
 
 impl Planning {
     /// `plan` must be optimised. Each task of the swarm does this again, and must come to the same
@@ -38,10 +39,11 @@ impl Planning {
         self.pre_evaluate(&mut refined, Phase::BeforeSummaries, &name).await?;
         // Rows that were chosen by a scalar subquery can be read twice now that it is a constant.
         self.join_window_totals(&mut refined)?;
-        let summarise = summaries::rewrite(self, packs, &refined.plan, &mut refined.summaries);
-        if let Some(plan) = self.apply(Rewrite::Summaries, ("cover", &name), summarise).await? {
+        let respell = || spellings::rewrite(&self.state, &refined.plan);
+        if let Some(plan) = rewrites.apply(Rewrite::Restatement, respell)? {
             refined.plan = plan;
         }
+        self.summarise(&mut refined, packs, &name).await?;
         self.pre_evaluate(&mut refined, Phase::AfterSummaries, &name).await?;
         let find = summaries::equality::rewrite(self, packs, &refined.plan, &mut refined.summaries);
         if let Some(plan) = self.apply(Rewrite::Summaries, ("equality", &name), find).await? {
@@ -69,6 +71,24 @@ impl Planning {
         let (key, work) = (format!("{step} of {name}"), Box::pin(work));
         let rewrites = Rewrites::of(self.state.config_options());
         rewrites.apply_async(rewrite, self.facts.unless_fruitless(&key, work)).await
+    }
+
+    /// If summaries leave much to read for want of the names of the series, it finds those and tries again.
+    async fn summarise(&self, refined: &mut Refined, packs: &Indexes, name: &str) -> Result<()> {
+        let mut report = Report::default();
+        let cover = summaries::rewrite(self, packs, &refined.plan, &mut report);
+        let mut covered = self.apply(Rewrite::Summaries, ("cover", name), cover).await?;
+        let list = series_keys::rewrite(self, packs, &refined.plan, (covered.as_ref(), &report));
+        if let Some(plan) = self.apply(Rewrite::Summaries, ("keys", name), list).await? {
+            (refined.plan, report) = (plan, Report::default());
+            let cover = summaries::rewrite(self, packs, &refined.plan, &mut report);
+            covered = self.apply(Rewrite::Summaries, ("cover by keys", name), cover).await?;
+        }
+        refined.summaries.add(report);
+        if let Some(plan) = covered {
+            refined.plan = plan;
+        }
+        Ok(())
     }
 
     fn join_window_totals(&self, refined: &mut Refined) -> Result<()> {
@@ -100,6 +120,7 @@ fn restated(plan: &LogicalPlan) -> Result<Option<LogicalPlan>> {
             first_of_key::rewrite,
             group_constants::rewrite,
             ranked_limit::rewrite,
+            open_ends::rewrite,
             time_differences::rewrite,
         ] {
             if let Some(other) = rule(&node)? {

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use apiary_dialect::declarations::Declarations;
 use datafusion::execution::SessionStateBuilder;
 
+use super::distinct_keys::PushFiltersOnKeys;
 use super::series_order::{
     EvaluateSortedWindows, FilterWindowArguments, SortBeforeMerging, UseSeriesOrder,
 };
@@ -22,6 +23,9 @@ pub fn add_rules(mut builder: SessionStateBuilder) -> SessionStateBuilder {
     })));
     // The SQL that a materialized view stands for calls these by name.
     builder.aggregate_functions().get_or_insert_default().extend([merged_m2(), merged_whole_m2()]);
+    let rules = &mut builder.optimizer().as_mut().expect("the dialect sets it").rules;
+    let moves_filters = rules.iter_mut().filter(|it| it.name() == "push_down_filter");
+    moves_filters.for_each(|it| *it = Arc::new(PushFiltersOnKeys(Arc::clone(it))));
     let rules = &mut builder.physical_optimizers().as_mut().expect("the dialect sets them").rules;
     let hides_orders = rules.iter().position(|it| it.name() == "sort_afresh");
     let hides_orders = hides_orders.expect("the dialect has that rule");

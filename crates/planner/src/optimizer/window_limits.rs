@@ -13,6 +13,7 @@
 
 use std::sync::Arc;
 
+use apiary_dialect::limits::MOST_HEAPED_ROWS;
 use apiary_dialect::workarounds::ForgetExec;
 use apiary_exec::tree::Walk;
 use datafusion::common::config::ConfigOptions;
@@ -36,9 +37,6 @@ use datafusion::physical_plan::{
 
 type Plan = Arc<dyn ExecutionPlan>;
 
-/// A sort that keeps its first rows cannot spill them.
-const MOST_ROWS: usize = 10_000;
-
 /// Must run after DataFusion has placed its sorts and limits, and while the windows are still its own.
 #[derive(Debug)]
 pub(super) struct LimitWindows;
@@ -59,9 +57,7 @@ impl PhysicalOptimizerRule for LimitWindows {
             // The limit that this rule has put above a window is not given another.
             let is_limited = operator.is::<LocalLimitExec>();
             match first_rows(operator.children()[0], rows, order.unwrap_or_default(), is_limited)? {
-                Some(input) => {
-                    with_children(operator, vec![input]).map(spilling).map(Transformed::yes)
-                }
+                Some(input) => with_children(operator, vec![input]).map(Transformed::yes),
                 None => Ok(Transformed::no(operator)),
             }
         };
@@ -74,16 +70,6 @@ impl PhysicalOptimizerRule for LimitWindows {
 
     fn schema_check(&self) -> bool {
         true
-    }
-}
-
-/// `operator`, or if it is a sort that keeps too many rows, one that can spill them and a limit.
-fn spilling(operator: Plan) -> Plan {
-    match operator.downcast_ref::<SortExec>().zip(operator.fetch()) {
-        Some((sort, rows)) if rows > MOST_ROWS => {
-            Arc::new(LocalLimitExec::new(Arc::new(sort.with_fetch(None)), rows))
-        }
-        _ => operator,
     }
 }
 
@@ -149,6 +135,6 @@ fn keeping_first(sorted: &Plan, rows: usize) -> Option<Plan> {
         let sort = keeping_first(sorted.children()[0], rows)?;
         return with_children(Arc::clone(sorted), vec![sort]).ok();
     }
-    let can_keep = sorted.is::<SortExec>() && sorted.fetch().is_none() && rows <= MOST_ROWS;
+    let can_keep = sorted.is::<SortExec>() && sorted.fetch().is_none() && rows <= MOST_HEAPED_ROWS;
     can_keep.then(|| sorted.with_fetch(Some(rows)))?
 }

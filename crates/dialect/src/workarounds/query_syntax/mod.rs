@@ -32,6 +32,7 @@ pub use self::with_names::is_shared;
 use apiary_exec::error::{Error, Result};
 
 use super::using;
+use crate::text::chains;
 use crate::walk::VisitMut;
 
 /// Must follow the check of the statement's clauses, which refuses the forms that are not handled here.
@@ -100,6 +101,7 @@ impl Rewriter {
     }
 
     fn expr(&self, expr: &mut Expr) -> Result<()> {
+        chains::balance(expr);
         spellings::of_expr(expr);
         let Expr::Function(call) = expr else { return Ok(()) };
         keys::of_call(call);

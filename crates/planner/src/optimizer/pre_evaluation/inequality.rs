@@ -5,20 +5,20 @@ use datafusion::logical_expr::utils::split_conjunction;
 use datafusion::logical_expr::{BinaryExpr, Expr, Join, Operator};
 
 /// `large <operator> small`, whichever way round it was written.
-pub(super) struct Inequality<'a> {
-    pub(super) large: &'a Expr,
-    pub(super) operator: Operator,
-    pub(super) small: &'a Expr,
+pub(crate) struct Inequality<'a> {
+    pub(crate) large: &'a Expr,
+    pub(crate) operator: Operator,
+    pub(crate) small: &'a Expr,
 }
 
 impl<'a> Inequality<'a> {
     /// Those of `join`, whose small input is number `side`.
-    pub(super) fn among(join: &'a Join, side: usize) -> impl Iterator<Item = Self> {
+    pub(crate) fn among(join: &'a Join, side: usize) -> impl Iterator<Item = Self> {
         let conditions = join.filter.iter().flat_map(split_conjunction);
         conditions.filter_map(move |condition| Inequality::of(condition, join, side))
     }
 
-    pub(super) fn of(condition: &'a Expr, join: &Join, side: usize) -> Option<Self> {
+    pub(crate) fn of(condition: &'a Expr, join: &Join, side: usize) -> Option<Self> {
         use Operator::{Gt, GtEq, Lt, LtEq};
         let Expr::BinaryExpr(BinaryExpr { left, op: op @ (Lt | LtEq | Gt | GtEq), right }) =
             condition

@@ -33,7 +33,7 @@ const MOST_COVERED: f64 = 0.3;
 const DAY_MICROS: i64 = 86_400_000_000;
 
 /// Whether `join` makes nothing of those rows of its other input that match none of input `side`.
-pub(super) fn drops_unmatched(join: &Join, side: usize) -> bool {
+pub(crate) fn drops_unmatched(join: &Join, side: usize) -> bool {
     use JoinType::{
         Full, Inner, Left, LeftAnti, LeftMark, LeftSemi, Right, RightAnti, RightMark, RightSemi,
     };

@@ -130,7 +130,7 @@ pub(super) fn is_only_rows(plan: &LogicalPlan) -> bool {
 }
 
 /// `expr`, which is over `plan`, in terms of the scan from one row of which each of its values comes.
-pub(super) fn source_of<'a>(expr: &Expr, plan: &'a LogicalPlan) -> Option<(Expr, &'a TableScan)> {
+pub(crate) fn source_of<'a>(expr: &Expr, plan: &'a LogicalPlan) -> Option<(Expr, &'a TableScan)> {
     let below = |definition: &dyn Fn(usize) -> Expr| {
         let inlined = expr.clone().transform_up(|expr| {
             let index = expr.try_as_col().and_then(|it| plan.schema().maybe_index_of_column(it));
@@ -213,7 +213,7 @@ fn bounds_in_the_ledger(expr: &Expr, plan: &LogicalPlan) -> Option<Vec<f64>> {
 
 /// The values of `expr` for `rows`, whose columns are those of `schema`. If that fails it is left to
 /// the query, which may never get to the row in question.
-pub(super) fn evaluate(expr: &Expr, schema: &DFSchema, rows: &RecordBatch) -> Option<ArrayRef> {
+pub(crate) fn evaluate(expr: &Expr, schema: &DFSchema, rows: &RecordBatch) -> Option<ArrayRef> {
     let checked =
         with_checks(Some(expr).filter(|it| !it.is_volatile())?.clone(), schema).ok()?.data;
     let expr = create_physical_expr(&checked, schema, &ExecutionProps::new(), &Default::default());

@@ -32,6 +32,8 @@ use datafusion::logical_expr::utils::conjunction;
 use datafusion::logical_expr::{Expr, Join, LogicalPlan, LogicalPlanBuilder, lit};
 use futures::future::try_join_all;
 
+pub(crate) use self::inequality::Inequality;
+pub(crate) use self::keys::drops_unmatched;
 pub(crate) use self::known::{are_known_rows, bounds_of};
 pub(crate) use self::parts::{Phase, is_large_table};
 use apiary_dialect::session;

@@ -28,5 +28,5 @@ fn snapped(condition: &Expr, join: &Join, side: usize) -> Option<Expr> {
     // To be after a value is to be at or after the next microsecond.
     let after = i64::from(matches!(operator, Operator::Gt | Operator::LtEq));
     let times = values.as_primitive_opt::<TimestampMicrosecondType>()?.iter().flatten();
-    Some(snap(large.clone(), times.map(|time| time.checked_add(after)).collect::<Option<_>>()?))
+    Some(snap(large.clone(), times.map(|time| time.saturating_add(after)).collect()))
 }

@@ -187,7 +187,7 @@ pub(super) fn is_variance(name: &str) -> bool {
 }
 
 /// The variance or deviation `name`, from the merged states of its values.
-fn variance(name: &str, [count, least, greatest, m2]: [Expr; 4]) -> Result<Expr> {
+pub(super) fn variance(name: &str, [count, least, greatest, m2]: [Expr; 4]) -> Result<Expr> {
     let double = |number: Expr| cast(number, DataType::Float64);
     let freedom = count - lit(i64::from(!name.ends_with("_pop")));
     // The means of cells differ by rounding even if all their values are equal. Like the variance

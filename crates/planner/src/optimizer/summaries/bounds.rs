@@ -47,7 +47,7 @@ pub(super) fn add(planner: &Planner, plan: LogicalPlan) -> Result<Transformed<Lo
 }
 
 /// The plain bounds that keep a `time` of this type within `range`. There is none for an end of all time.
-pub(super) fn within(
+pub(crate) fn within(
     (time, data_type): (Expr, &DataType),
     range: &Range<i64>,
 ) -> Result<Vec<Expr>> {

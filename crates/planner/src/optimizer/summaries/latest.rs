@@ -133,7 +133,7 @@ impl<'a> Case<'a> {
 
     /// Whether, among rows with equal dimensions, `order` is by time. The end that it puts at the
     /// front (or else at the back) is then wanted. Keys after time only choose among ties, all of
-    /// which are kept.
+    /// which are kept. The last key may be a formula of time, if any of the rows that tie in it will do.
     pub(super) fn wants_end(
         &mut self,
         order: &[SortExpr],
@@ -149,6 +149,15 @@ impl<'a> Case<'a> {
                 for key in &order[place + 1..] {
                     self.tie_breakers.push(self.trace.resolve(&key.expr, schema)?);
                 }
+                return Ok(true);
+            }
+            if self.picks_one
+                && place + 1 == order.len()
+                && let Some(rises) = self.needs.rises(&self.trace.resolve(&key.expr, schema)?)
+            {
+                let is_first = (key.asc == at_front) == rises;
+                self.ends.first |= is_first;
+                self.ends.last |= !is_first;
                 return Ok(true);
             }
             self.steady([&key.expr], schema)?;
@@ -399,10 +408,11 @@ fn of_aggregate(planner: &Planner, plan: &LogicalPlan, aggregate: &Aggregate) ->
 fn of_top_rows(planner: &Planner, plan: &LogicalPlan, sort: &Sort) -> Rewritten {
     if let Some(Ok(rows @ 1..=MOST_ROWS)) = sort.fetch.map(u32::try_from)
         && let Some(mut case) = Case::open(planner, &sort.input)?
-        && case.wants_end(&sort.expr, true, sort.input.schema())?
     {
         (case.ends.rows, case.may_search, case.picks_one) = (rows, true, true);
-        return case.close(planner, plan, 0);
+        if case.wants_end(&sort.expr, true, sort.input.schema())? {
+            return case.close(planner, plan, 0);
+        }
     }
     Ok(None)
 }

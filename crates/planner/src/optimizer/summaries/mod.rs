@@ -21,6 +21,7 @@ mod join_back;
 mod last_buckets;
 mod latest;
 mod lineage;
+pub(crate) mod monotonic;
 mod narrowing;
 mod needs;
 pub mod partials;
@@ -32,8 +33,11 @@ mod readings;
 mod records;
 mod report;
 mod rising;
+pub(crate) mod series_keys;
 mod series_times;
 mod split;
+mod tied_times;
+pub(crate) mod unions;
 mod units;
 mod windows;
 
@@ -82,6 +86,21 @@ struct Draft {
 /// The optimised `plan`, reading summaries where it can; `None` if nothing could be changed. Either
 /// way, `report` is told why.
 pub async fn rewrite(
+    planning: &Planning,
+    packs: &Indexes,
+    plan: &LogicalPlan,
+    report: &mut Report,
+) -> Result<Option<LogicalPlan>> {
+    let Some((plan, read)) = tied_times::rewrite(planning, packs, plan).await? else {
+        return rewrite_untied(planning, packs, plan, report).await;
+    };
+    report.add(read);
+    let plan = Draft::of(plan, Report::default()).finish(&planning.state)?;
+    Ok(Some(Box::pin(rewrite_untied(planning, packs, &plan, report)).await?.unwrap_or(plan)))
+}
+
+/// The same but for [`tied_times`], which calls this.
+async fn rewrite_untied(
     planning: &Planning,
     packs: &Indexes,
     plan: &LogicalPlan,
@@ -174,7 +193,8 @@ impl<'a> Planner<'a> {
             return Ok(None);
         }
         let pickers = [latest::rewrite, windows::rewrite, extremes::among_records];
-        for rule in pickers.into_iter().chain([existence::rewrite, ranks::rewrite]) {
+        for rule in pickers.into_iter().chain([existence::rewrite, ranks::rewrite, unions::rewrite])
+        {
             if let Some((rewritten, covered)) = rule(self, plan)? {
                 report.add(covered);
                 return Ok(Some(rewritten));

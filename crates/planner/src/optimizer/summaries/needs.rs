@@ -29,6 +29,7 @@ use datafusion::logical_expr::{
 };
 
 use super::lineage::{Trace, table_column};
+use super::monotonic::Monotonic;
 use super::readings::{self, Limit, Uses};
 use crate::summary::extreme_time::ExtremeTime;
 
@@ -220,6 +221,28 @@ impl<'a> Needs<'a> {
             self.add_probes(stretches);
         }
         Ok(is_monotonic)
+    }
+
+    /// Whether `expr` is a function of time alone that never rises, or never falls, wherever it does not fail.
+    pub(super) fn is_monotonic_throughout(&self, expr: &Expr) -> bool {
+        let may_jump = expr.exists(|part| {
+            Ok(match part.as_literal() {
+                Some(ScalarValue::Float64(Some(it))) => !it.is_finite(),
+                Some(ScalarValue::Float32(Some(it))) => !it.is_finite(),
+                _ => matches!(part, Expr::TryCast(_)),
+            })
+        });
+        // A `CASE` only marks where a product overflows, which in a query is an error.
+        let mut stretches = Vec::new();
+        may_jump.is_ok_and(|it| !it)
+            && self.is_monotonic(expr, &mut stretches)
+            && stretches.iter().all(|it| matches!(it, Expr::Case(_)))
+    }
+
+    /// Whether `expr` rises with time, if it is a [formula](Monotonic) of that.
+    pub(super) fn rises(&self, expr: &Expr) -> Option<bool> {
+        expr.column_refs().into_iter().all(|it| self.is_time(&it.clone().into())).then_some(())?;
+        Some(Monotonic::of(self.session, expr, &self.schema)?.rises)
     }
 
     fn add_probes(&mut self, probes: Vec<Expr>) {

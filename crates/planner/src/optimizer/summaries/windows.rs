@@ -34,6 +34,7 @@ pub(super) fn rewrite(planner: &Planner, plan: &LogicalPlan) -> Rewritten {
     let above = Above::of(plan, 0);
     let LogicalPlan::Window(window) = above.base else { return Ok(None) };
     let Some(mut case) = Case::open(planner, &window.input)? else { return Ok(None) };
+    case.picks_one = matches!(plan, LogicalPlan::Aggregate(_)) || numbers_rows(window);
     let Some(meanings) = meanings(&mut case, window)? else { return Ok(None) };
     let schema = window.input.schema();
     let meaning = |expr: &Expr| {
@@ -78,7 +79,6 @@ pub(super) fn rewrite(planner: &Planner, plan: &LogicalPlan) -> Rewritten {
         _ => {}
     }
     case.may_search = true;
-    case.picks_one = matches!(plan, LogicalPlan::Aggregate(_)) || numbers_rows(window);
     if needs_only_ends { above.on(case.close(planner, above.base, 0)?) } else { Ok(None) }
 }
 

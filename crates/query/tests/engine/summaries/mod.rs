@@ -25,6 +25,7 @@ mod questions;
 mod restatements;
 mod searches;
 mod shards;
+mod spellings;
 mod sums;
 mod ties;
 mod time_series;
