@@ -4,6 +4,7 @@
 //! ended IS NULL OR ts < ended
 //! coalesce(ts < ended, true)        become    ts < CASE WHEN ended IS NULL THEN the end of time ELSE ended END
 //! (ts >= ended) IS NOT TRUE
+//! ts <= coalesce(ended, ts)
 //! ```
 //!
 //! Only in that form can the join search, the scan skip, or a summary stand in. It does for any condition that sees one
@@ -13,7 +14,7 @@ use apiary_exec::tree::Walk;
 use arrow::datatypes::DataType::{Date32, Float32, Float64, Int16, Int32, Int64, Timestamp};
 use arrow::datatypes::TimeUnit::Microsecond;
 use datafusion::common::tree_node::{Transformed, TreeNodeRecursion};
-use datafusion::common::{JoinType, Result, ScalarValue};
+use datafusion::common::{Result, ScalarValue};
 use datafusion::logical_expr::Operator::{And, Gt, GtEq, Lt, LtEq, Or};
 use datafusion::logical_expr::utils::{conjunction, split_conjunction};
 use datafusion::logical_expr::{
@@ -26,11 +27,13 @@ use crate::catalog::PinnedTable;
 
 pub(super) fn rewrite(plan: &LogicalPlan) -> Result<Option<LogicalPlan>> {
     let LogicalPlan::Join(join @ Join { filter: Some(filter), .. }) = plan else { return Ok(None) };
-    if join.null_aware || matches!(join.join_type, JoinType::LeftMark | JoinType::RightMark) {
+    if join.null_aware {
         return Ok(None);
     }
     let conditions = split_conjunction(filter);
-    let plain = |it: &&Expr| (0..2).find_map(|side| plain(it, join, side));
+    let plain = |it: &&Expr| {
+        (0..2).find_map(|side| plain(it, join, side).or_else(|| up_to_itself(it, join, side)))
+    };
     let plain = Vec::from_iter(conditions.iter().map(plain));
     if plain.iter().all(Option::is_none) {
         return Ok(None);
@@ -82,6 +85,26 @@ fn plain(condition: &Expr, join: &Join, side: usize) -> Option<Expr> {
         }
         _ => binary_expr(large.clone(), operator, bound),
     })
+}
+
+/// `condition`, if it compares a value with a bound that for some periods is that same value, with the furthest for those.
+fn up_to_itself(condition: &Expr, join: &Join, side: usize) -> Option<Expr> {
+    let Expr::BinaryExpr(BinaryExpr { left, op: op @ (LtEq | GtEq), right }) = condition else {
+        return None;
+    };
+    let (value, operator, mut bound) = match (&**left, &**right) {
+        (value, Expr::Case(bound)) => (value, *op, bound.clone()),
+        (Expr::Case(bound), value) => (value, op.swap()?, bound.clone()),
+        _ => return None,
+    };
+    let rows = [&join.right, &join.left][side];
+    let outcomes = bound.when_then_expr.iter_mut().map(|it| &mut it.1).chain(&mut bound.else_expr);
+    let itself = Vec::from_iter(outcomes.filter(|it| ***it == *value));
+    (!itself.is_empty() && !condition.is_volatile()).then_some(())?;
+    let furthest = furthest(value, rows, operator == LtEq)?;
+    itself.into_iter().for_each(|it| **it = lit(furthest.clone()));
+    let plain = binary_expr(value.clone(), operator, Expr::Case(bound));
+    Inequality::of(&plain, join, side).is_some().then_some(plain)
 }
 
 /// Notes each comparison of the two inputs in `part`, and whether its being true `helps` the whole condition to be.

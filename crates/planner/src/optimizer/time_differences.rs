@@ -7,7 +7,8 @@
 //! ```
 //!
 //! Only in that form can the join search, the scan skip, or a summary stand in. Each is the same
-//! condition exactly, so months, other zones and fractions of a second are left alone.
+//! condition exactly, so months, other zones and fractions of a second are left alone. A difference of two
+//! epochs is rounded, so it stays beside bounds that are a second looser.
 
 use apiary_dialect::functions::arithmetic::ONE_NAN_NAME;
 use arrow::datatypes::DataType::Timestamp;
@@ -43,6 +44,8 @@ struct Distance<'a> {
     earlier: &'a Expr,
     operator: Operator,
     micros: i64,
+    /// Whether the condition says no more than that.
+    is_exact: bool,
 }
 
 fn solved(condition: &Expr, join: &Join) -> Option<Expr> {
@@ -58,20 +61,22 @@ fn solved(condition: &Expr, join: &Join) -> Option<Expr> {
             let is_large_shifted =
                 if is_of_larger(later, join)? { ahead != 0 } else { behind != 0 };
             let micros = behind.checked_sub(ahead).filter(|_| is_large_shifted)?;
-            vec![Distance { later, earlier, operator: *op, micros }]
+            vec![Distance { later, earlier, operator: *op, micros, is_exact: true }]
         }
     };
-    let bounds = distances.into_iter().map(|Distance { later, earlier, operator, micros }| {
-        let (large, operator, small, micros) =
-            match (is_of_larger(later, join)?, is_of_larger(earlier, join)?) {
-                (true, false) => (later, operator, earlier, micros),
-                (false, true) => (earlier, operator.swap()?, later, micros.checked_neg()?),
-                _ => return None,
-            };
-        let shift = ScalarValue::new_interval_mdn(0, 0, micros.checked_mul(1_000)?);
-        Some(binary_expr(large.clone(), operator, small.clone() + lit(shift)))
-    });
-    conjunction(bounds.collect::<Option<Vec<_>>>()?)
+    let kept = distances.iter().any(|it| !it.is_exact).then(|| Some(condition.clone()));
+    let bounds =
+        distances.into_iter().map(|Distance { later, earlier, operator, micros, .. }| {
+            let (large, operator, small, micros) =
+                match (is_of_larger(later, join)?, is_of_larger(earlier, join)?) {
+                    (true, false) => (later, operator, earlier, micros),
+                    (false, true) => (earlier, operator.swap()?, later, micros.checked_neg()?),
+                    _ => return None,
+                };
+            let shift = ScalarValue::new_interval_mdn(0, 0, micros.checked_mul(1_000)?);
+            Some(binary_expr(large.clone(), operator, small.clone() + lit(shift)))
+        });
+    conjunction(bounds.chain(kept).collect::<Option<Vec<_>>>()?)
 }
 
 /// What `measure <operator> limit` says, if `measure` is a difference of times in some unit.
@@ -85,10 +90,17 @@ fn of_difference<'a>(
         _ => None,
     };
     match measure {
+        Expr::BinaryExpr(BinaryExpr { left, op: Minus, right })
+            if let (Some(later), Some(earlier)) = (epoch_of(left), epoch_of(right)) =>
+        {
+            let slack = if matches!(operator, Lt | LtEq) { 1 } else { -1 };
+            let micros = (whole(limit)? as i64 + slack) * SECOND_MICROS;
+            Some(vec![Distance { later, earlier, operator, micros, is_exact: false }])
+        }
         Expr::BinaryExpr(BinaryExpr { left, op: Minus, right }) => {
             let ((later, ahead), (earlier, behind)) = (shifted(left)?, shifted(right)?);
             let micros = micros_in(limit)?.checked_sub(ahead)?.checked_add(behind)?;
-            Some(vec![Distance { later, earlier, operator, micros }])
+            Some(vec![Distance { later, earlier, operator, micros, is_exact: true }])
         }
         Expr::BinaryExpr(BinaryExpr { left, op: Divide, right }) => {
             let unit = whole(right.as_literal()?).filter(|it| *it > 0.0)?;
@@ -100,8 +112,7 @@ fn of_difference<'a>(
                 let above = of_difference(inner, operator.swap()?, &(-whole(limit)?).into())?;
                 Some(of_difference(inner, operator, limit)?.into_iter().chain(above).collect())
             }
-            ("date_part", [part, span @ Expr::BinaryExpr(_)]) => {
-                part.as_literal()?.try_as_str()??.eq_ignore_ascii_case("epoch").then_some(())?;
+            _ if let Some(span @ Expr::BinaryExpr(_)) = epoch_of(measure) => {
                 let nanos = whole(limit)? as i64 * SECOND_MICROS * 1_000;
                 of_difference(span, operator, &ScalarValue::new_interval_mdn(0, 0, nanos))
             }
@@ -109,6 +120,13 @@ fn of_difference<'a>(
         },
         _ => None,
     }
+}
+
+/// What `expr` gives in seconds.
+fn epoch_of(expr: &Expr) -> Option<&Expr> {
+    let Expr::ScalarFunction(call) = expr else { return None };
+    let ("date_part", [part, value]) = (call.name(), &call.args[..]) else { return None };
+    part.as_literal()?.try_as_str()??.eq_ignore_ascii_case("epoch").then_some(value)
 }
 
 /// `expr` as something else, and the constant number of microseconds that is added to it.

@@ -141,7 +141,12 @@ fn ends(session: &SessionState, value: &Expr, plan: &LogicalPlan) -> Ends {
     };
     match plan {
         LogicalPlan::Filter(filter) => {
-            by_filter(session, value, filter).and(ends(session, value, &filter.input))
+            let own = by_conditions(session, value, split_conjunction(&filter.predicate), plan);
+            own.and(ends(session, value, &filter.input))
+        }
+        // The filter above has these too, but perhaps with a column in place of a formula that it needs twice.
+        LogicalPlan::TableScan(scan) => {
+            by_conditions(session, value, Vec::from_iter(&scan.filters), plan)
         }
         Projection(it) => below(&it.input, &|at| it.expr.get(at).cloned()),
         Aggregate(it) if !matches!(it.group_expr[..], [Expr::GroupingSet(_)]) => {
@@ -164,10 +169,16 @@ fn ends(session: &SessionState, value: &Expr, plan: &LogicalPlan) -> Ends {
     }
 }
 
-fn by_filter(session: &SessionState, value: &Expr, filter: &Filter) -> Ends {
-    let (schema, columns) = (filter.input.schema(), value.column_refs());
+/// What some `conditions`, which the rows of `plan` meet, tell of `value`.
+fn by_conditions(
+    session: &SessionState,
+    value: &Expr,
+    conditions: Vec<&Expr>,
+    plan: &LogicalPlan,
+) -> Ends {
+    let (schema, columns) = (plan.schema(), value.column_refs());
     let (mut ends, mut times) = (Ends::default(), Stretches::ALL_TIME);
-    for condition in split_conjunction(&filter.predicate) {
+    for condition in conditions {
         if condition.column_refs() != columns {
             continue;
         }

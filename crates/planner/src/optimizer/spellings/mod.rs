@@ -3,6 +3,7 @@
 //! These follow [pre-evaluation](super::pre_evaluation), which may have written in the constants that they go by.
 
 mod join_bounds;
+mod null_safe_keys;
 mod time_lists;
 
 use apiary_dialect::session;
@@ -21,7 +22,8 @@ type Rule = fn(&SessionState, &LogicalPlan) -> Result<Option<LogicalPlan>>;
 
 /// The optimised `plan` in those forms, unless it has them.
 pub(super) fn rewrite(session: &SessionState, plan: &LogicalPlan) -> Result<Option<LogicalPlan>> {
-    let mut rules: &[Rule] = &[join_bounds::rewrite, time_lists::rewrite, unions::top_rows];
+    let mut rules: &[Rule] =
+        &[join_bounds::rewrite, null_safe_keys::rewrite, time_lists::rewrite, unions::top_rows];
     let mut rewritten = None;
     for _ in 0..MOST_ROUNDS {
         let plan = rewritten.as_ref().unwrap_or(plan).clone().transform_up_deep(|node| {
@@ -31,7 +33,7 @@ pub(super) fn rewrite(session: &SessionState, plan: &LogicalPlan) -> Result<Opti
         if !plan.transformed {
             break;
         }
-        (rewritten, rules) = (Some(session::optimize_again(session, plan.data)?), &rules[..1]);
+        (rewritten, rules) = (Some(session::optimize_again(session, plan.data)?), &rules[..2]);
     }
     Ok(rewritten)
 }

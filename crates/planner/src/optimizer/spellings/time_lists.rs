@@ -23,6 +23,7 @@ use datafusion::logical_expr::{
 };
 
 use crate::catalog::PinnedTable;
+use crate::optimizer::pre_evaluation::known::source_of;
 use crate::optimizer::summaries::monotonic::{times_passing, within};
 
 /// Statistics and summaries do as well with so many plain tests.
@@ -33,6 +34,16 @@ const MOST_KEYS_LISTED: usize = 1_024;
 
 pub(super) fn rewrite(session: &SessionState, plan: &LogicalPlan) -> Result<Option<LogicalPlan>> {
     let LogicalPlan::Filter(Filter { predicate, input, .. }) = plan else { return Ok(None) };
+    // A formula that the filter needs twice has been made a column.
+    if let LogicalPlan::Projection(formulas) = &**input
+        && matches!(*formulas.input, LogicalPlan::TableScan(_))
+        && !formulas.expr.iter().any(Expr::is_volatile)
+        && let Some((predicate, _)) = source_of(predicate, input)
+    {
+        let filter = Filter::try_new(predicate.unalias_nested().data, Arc::clone(&formulas.input))?;
+        let filter = rewrite(session, &LogicalPlan::Filter(filter))?;
+        return filter.map(|it| input.with_new_exprs(input.expressions(), vec![it])).transpose();
+    }
     let LogicalPlan::TableScan(scan) = &**input else { return Ok(None) };
     let Some(table) = PinnedTable::of(scan) else { return Ok(None) };
     let options = &table.snapshot.definition().options;
@@ -71,7 +82,8 @@ pub(super) fn rewrite(session: &SessionState, plan: &LogicalPlan) -> Result<Opti
         return Ok(None);
     }
     let mut scan = scan.clone();
-    scan.filters.retain(|it| !replaced.contains(&it));
+    // The optimiser moves them down again.
+    scan.filters.clear();
     added.extend(conditions.into_iter().filter(|it| !replaced.contains(it)).cloned());
     let condition = conjunction(added).expect("some were added");
     Ok(Some(LogicalPlan::Filter(Filter::try_new(

@@ -28,9 +28,9 @@ pub(super) fn add(planner: &Planner, plan: LogicalPlan) -> Result<Transformed<Lo
     }
     let Some((trace, mut needs)) = planner.trace(&plan)? else { return Ok(Transformed::no(plan)) };
     // A condition that cannot be tried is left to the query.
-    let Ok(Some((all, passing))) = passing(planner, &trace, &mut needs) else {
-        return Ok(Transformed::no(plan));
-    };
+    let tests = trace.scan_filters()?.into_iter().filter(|filter| is_roundabout(filter, &needs));
+    let passing = conjunction(tests).map(|test| passing(planner, &trace, &mut needs, test));
+    let Some(Ok(Some((all, passing)))) = passing else { return Ok(Transformed::no(plan)) };
 
     let mut scan = trace.scan;
     let time = Expr::from(Column::new(Some(scan.table_name.clone()), &needs.time));
@@ -74,15 +74,14 @@ pub(super) fn plain_range(filter: &Expr, is_time: impl Fn(&Expr) -> bool) -> Opt
     (is_time(left) && range != Stretches::ALL_TIME).then_some(range)
 }
 
-/// The range that the scan would read, and the range in which its conditions on time may hold.
-fn passing(
+/// The range that the scan would read, and the range in which a `test` of time alone may hold.
+pub(super) fn passing(
     planner: &Planner,
     trace: &Trace,
     needs: &mut Needs,
+    test: Expr,
 ) -> Result<Option<(Range<i64>, Range<i64>)>> {
-    let filters = trace.scan_filters()?;
-    let tests = filters.iter().filter(|filter| is_roundabout(filter, needs)).cloned();
-    let Some(test) = conjunction(tests).map(as_inequalities) else { return Ok(None) };
+    let (filters, test) = (trace.scan_filters()?, as_inequalities(test));
     needs.steady(&test)?;
     let (None, Some(times)) = (&needs.obstacle, times_of(planner, trace)?) else {
         return Ok(None);

@@ -12,6 +12,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Range, RangeInclusive};
 
+use apiary_dialect::functions::arithmetic::ONE_NAN_NAME;
 use apiary_dialect::functions::pattern::{Pattern, is_strftime};
 use apiary_dialect::functions::snap;
 use apiary_dialect::workarounds::as_cast;
@@ -423,7 +424,7 @@ impl<'a> Needs<'a> {
                 | "to_timestamp_micros",
                 0,
             ) => {}
-            (snap::NAME | "in_days", 0) => {}
+            (snap::NAME | "in_days" | "nearest_whole" | ONE_NAN_NAME, 0) => {}
             ("date_part", 1) if matches!(self.type_of(argument)?, DataType::Duration(_)) => {
                 let part = function.args[0].as_literal()?.try_as_str()??.to_lowercase();
                 matches!(part.trim_matches('\''), "epoch" | "day").then_some(())?;

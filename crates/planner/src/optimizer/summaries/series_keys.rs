@@ -112,9 +112,9 @@ fn is_plain(condition: &Expr) -> bool {
         Expr::BinaryExpr(BinaryExpr { left, op: And | Or, right }) => {
             is_plain(left) && is_plain(right) && left.column_refs() == right.column_refs()
         }
-        Expr::BinaryExpr(BinaryExpr { op: NotEq, .. }) | Expr::IsNotNull(_) => true,
-        Expr::InList(test) => test.negated || test.expr.try_as_col().is_some(),
-        Expr::IsNull(value) => value.try_as_col().is_some(),
+        Expr::BinaryExpr(BinaryExpr { op: NotEq, left, .. }) => left.try_as_col().is_some(),
+        Expr::InList(test) => test.expr.try_as_col().is_some(),
+        Expr::IsNull(value) | Expr::IsNotNull(value) => value.try_as_col().is_some(),
         _ => false,
     }
 }

@@ -25,8 +25,11 @@ async fn a_constant_array_is_a_list_with_the_same_unknowns() {
     assert!(!plan.contains("compare_any") && pruned_by(&plan)[0].contains("= s2"), "{plan}");
 
     // An array that is chosen by a column is compared item by item.
-    let arrays = ["'{}'", "NULL", "'{NULL}'", "'{2}'", "'{2,NULL}'", "'{1,3,3,4,5}'", "'{0,1,2,NULL,9}'"];
-    for (array, other) in arrays.iter().flat_map(|it| ["'{7,8,9,10}'", "'{1,2,NULL,6}'"].map(|other| (it, other))) {
+    let arrays =
+        ["'{}'", "NULL", "'{NULL}'", "'{2}'", "'{2,NULL}'", "'{1,3,3,4,5}'", "'{0,1,2,NULL,9}'"];
+    for (array, other) in
+        arrays.iter().flat_map(|it| ["'{7,8,9,10}'", "'{1,2,NULL,6}'"].map(|other| (it, other)))
+    {
         let answers = ["CAST(# AS BIGINT[])", "CASE WHEN n > 0 THEN CAST(# AS BIGINT[]) END"].map(|form| {
             let [array, other] = [*array, other].map(|it| form.replace('#', it));
             let tests = ["=", "<>", "<", "<=", ">", ">="].map(|sign| {
@@ -38,7 +41,11 @@ async fn a_constant_array_is_a_list_with_the_same_unknowns() {
                 tests.join(", ")
             )
         });
-        assert_eq!(node.ask(&answers[0]).await.unwrap(), node.ask(&answers[1]).await.unwrap(), "{array}");
+        assert_eq!(
+            node.ask(&answers[0]).await.unwrap(),
+            node.ask(&answers[1]).await.unwrap(),
+            "{array}"
+        );
     }
 }
 
@@ -59,7 +66,11 @@ async fn a_condition_on_the_series_alone_names_those_that_pass() {
         ("sensor LIKE 'none%'", None),
         ("sensor <> 'lost' AND length(sensor) = 2 AND CAST(substr(sensor, 2) AS INT) = 3", None),
     ] {
-        let plan = checked_plan(&node, &format!("SELECT ts, sensor, depth FROM readings WHERE {condition}")).await;
+        let plan = checked_plan(
+            &node,
+            &format!("SELECT ts, sensor, depth FROM readings WHERE {condition}"),
+        )
+        .await;
         assert!(named.is_none_or(|it| pruned_by(&plan)[0].contains(it)), "{condition}\n{plan}");
     }
 }
@@ -67,7 +78,8 @@ async fn a_condition_on_the_series_alone_names_those_that_pass() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn only_conditions_on_its_keys_go_below_a_distinct_on() {
     let node = farm().await;
-    let rows = "SELECT DISTINCT ON (sensor, CAST(ts AS DATE)) sensor, CAST(ts AS DATE) AS day, ts, depth
+    let rows =
+        "SELECT DISTINCT ON (sensor, CAST(ts AS DATE)) sensor, CAST(ts AS DATE) AS day, ts, depth
                 FROM readings ORDER BY sensor, CAST(ts AS DATE), depth, ts";
     for condition in [
         "sensor = 's1' AND day >= '2026-10-23' AND depth < 0.5",
@@ -76,10 +88,14 @@ async fn only_conditions_on_its_keys_go_below_a_distinct_on() {
     ] {
         let sql = format!("SELECT * FROM ({rows}) firsts WHERE {condition} ORDER BY ts");
         let plan = checked_plan(&node, &sql).await;
-        assert!(pruned_by(&plan).iter().all(|it| it.contains("= s1") && !it.contains("depth")), "{plan}");
+        assert!(
+            pruned_by(&plan).iter().all(|it| it.contains("= s1") && !it.contains("depth")),
+            "{plan}"
+        );
         assert!(!pruned_by(&plan).is_empty(), "{plan}");
         // No filter goes below a limit.
-        let fenced = format!("SELECT * FROM ({rows} LIMIT 9999) firsts WHERE {condition} ORDER BY ts");
+        let fenced =
+            format!("SELECT * FROM ({rows} LIMIT 9999) firsts WHERE {condition} ORDER BY ts");
         assert_eq!(node.ask(&sql).await.unwrap(), node.ask(&fenced).await.unwrap());
     }
 }
@@ -95,6 +111,7 @@ async fn a_range_of_time_on_one_side_of_a_join_bounds_the_other() {
         "b.ts BETWEEN a.ts - INTERVAL '10 minutes' AND a.ts",
         "a.ts - b.ts BETWEEN INTERVAL '0 s' AND INTERVAL '4 minutes'",
         "abs(extract(epoch FROM a.ts - b.ts)) <= 120",
+        "abs(extract(epoch FROM a.ts) - extract(epoch FROM b.ts)) <= 120",
         "date_trunc('minute', b.ts) = date_trunc('minute', a.ts) - INTERVAL '1 day'",
         "-1 * extract(epoch FROM b.ts) BETWEEN -1 * extract(epoch FROM a.ts) AND 240 - extract(epoch FROM a.ts)",
     ]
@@ -135,7 +152,9 @@ async fn many_times_or_ranges_become_one_test() {
         "date_trunc('minute', ts) IN ('2026-10-02 06:00', '2026-10-31 06:04')".into(),
         "floor(extract(epoch FROM ts)) IN (-1, 1791007200, 1791007210)".into(),
     ] {
-        let sql = format!("SELECT count(*), min(ts), max(ts), sum(price * price) FROM readings WHERE {condition}");
+        let sql = format!(
+            "SELECT count(*), min(ts), max(ts), sum(price * price) FROM readings WHERE {condition}"
+        );
         assert!(checked_plan(&node, &sql).await.contains("in_ranges"), "{condition}");
     }
     for condition in [
@@ -151,20 +170,25 @@ async fn many_times_or_ranges_become_one_test() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn an_order_by_a_formula_of_time_reads_only_the_rows_at_that_end() {
     let node = farm().await;
-    node.ask("INSERT INTO readings (ts, sensor) VALUES ('1969-12-31 23:59:59.5', 's1')").await.unwrap();
+    node.ask("INSERT INTO readings (ts, sensor) VALUES ('1969-12-31 23:59:59.5', 's1')")
+        .await
+        .unwrap();
     for (formula, is_monotonic) in [
         ("extract(epoch FROM ts)", true),
         ("CAST(extract(epoch FROM ts) AS INT)", true),
         ("CAST(extract(epoch FROM ts) AS BIGINT) * 1000", true),
         ("floor(extract(epoch FROM ts) / 300) * 300", true),
         ("TIMESTAMP '2027-01-01' - ts", true),
+        ("ts AT TIME ZONE 'Europe/London'", true),
         ("extract(minute FROM ts)", false),
         ("extract(epoch FROM ts) * 0", false),
     ] {
         for way in ["ASC", "DESC", "ASC NULLS FIRST", "DESC NULLS LAST"] {
             for sql in [
                 format!("SELECT {formula} FROM readings ORDER BY {formula} {way} LIMIT 20"),
-                format!("SELECT {formula}, ts, sensor FROM readings ORDER BY 1 {way}, 3, 2 LIMIT 20 OFFSET 3"),
+                format!(
+                    "SELECT {formula}, ts, sensor, depth FROM readings ORDER BY 1 {way}, 4, 3, 2 LIMIT 20 OFFSET 3"
+                ),
             ] {
                 check(&node, &sql).await;
                 let plan = explain(&node, &sql).await;
@@ -194,6 +218,7 @@ async fn a_period_without_an_end_is_searched_like_any_other() {
         ("ts >= began AND (ts >= ended) IS NOT TRUE", true),
         ("ts <= ended AND (n = 1 OR ts > began AND n = 2)", true),
         ("ts >= began AND CASE WHEN ended IS NULL THEN n > 2 ELSE ts < ended END", true),
+        ("ts BETWEEN coalesce(began, ts) AND coalesce(ended, ts)", true),
         ("moisture >= n AND (low IS NULL OR moisture < low)", true),
         // A row without a time passes these.
         ("(began IS NULL OR ts >= began) AND (ended IS NULL OR ts < ended)", false),
@@ -204,7 +229,8 @@ async fn a_period_without_an_end_is_searched_like_any_other() {
                 "SELECT n, count(*), min(ts), max(ts) FROM spells {join} JOIN readings ON {test} GROUP BY 1"
             );
             let plan = checked_plan(&node, &sql).await;
-            let has_end = plan.contains(&i64::MAX.to_string()) || plan.contains(&i64::MIN.to_string());
+            let has_end =
+                plan.contains(&i64::MAX.to_string()) || plan.contains(&i64::MIN.to_string());
             assert_eq!(has_end || plan.contains("THEN Float64(NaN)"), is_plain, "{sql}\n{plan}");
         }
     }
@@ -218,7 +244,7 @@ async fn a_union_of_tables_is_answered_from_the_summaries_of_each() {
          UNION ALL SELECT * FROM (SELECT * FROM readings WHERE field <> 1 AND ts < '2026-10-24'
            UNION ALL SELECT * FROM readings WHERE field <> 1 AND ts >= '2026-10-24') others
          UNION ALL SELECT * FROM readings WHERE sensor = 'none'
-         UNION ALL SELECT '2026-10-25 01:00:00.1', 7, 's1', 'live', 1, 2, 3, 4",
+         UNION ALL SELECT '2026-10-25 01:00:00.1', 7, 's1', 'live', 1, 2, CAST(3 AS DECIMAL(9, 2)), 4",
     )
     .await
     .unwrap();
@@ -227,6 +253,8 @@ async fn a_union_of_tables_is_answered_from_the_summaries_of_each() {
         "SELECT count(DISTINCT sensor), max(ts), avg(field) FILTER (WHERE mode = 'test') FROM parts",
         "SELECT crop, field, min(moisture) FROM parts JOIN fields USING (field) GROUP BY ROLLUP (1, 2)",
         "SELECT field, median(depth) FROM parts GROUP BY 1",
+        "SELECT sensor, count(*), last_value(ticks ORDER BY ts NULLS FIRST) IGNORE NULLS FROM parts GROUP BY 1",
+        "SELECT * FROM fields f WHERE NOT EXISTS (SELECT 1 FROM parts WHERE field = f.field)",
         "SELECT DISTINCT ON (sensor) sensor, ts, ticks FROM parts ORDER BY sensor, ts DESC",
         "SELECT * FROM parts QUALIFY row_number() OVER (PARTITION BY sensor ORDER BY ts DESC) = 1",
         "SELECT * FROM parts WHERE ts < '2030-01-01' ORDER BY ts DESC, sensor LIMIT 5",
@@ -246,16 +274,39 @@ async fn a_union_of_tables_is_answered_from_the_summaries_of_each() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_sort_with_a_large_limit_has_the_first_rows_of_the_whole_sort() {
     let node = farm().await;
-    for order in ["ts, sensor", "ts DESC, sensor", "moisture DESC, ts, sensor", "md5(mode), -price, ts, sensor"] {
+    for order in [
+        "ts, sensor",
+        "ts DESC, sensor",
+        "moisture DESC, ts, sensor",
+        "md5(mode), -price, ts, sensor",
+    ] {
         let whole = format!("SELECT ts, sensor FROM readings ORDER BY {order}");
         let all = answer(&node, &whole, false).await.unwrap();
         for (rows, skipped) in [(10_001, 0), (50, 30_000), (900_000, 100_000)] {
-            let some = answer(&node, &format!("{whole} LIMIT {rows} OFFSET {skipped}"), false).await;
+            let some =
+                answer(&node, &format!("{whole} LIMIT {rows} OFFSET {skipped}"), false).await;
             assert!(some.unwrap() == all[skipped..all.len().min(skipped + rows)], "{order} {rows}");
         }
     }
     for order in ["mode", "random()"] {
-        let sql = format!("SELECT count(*) FROM (SELECT ts FROM readings ORDER BY {order} LIMIT 20000) t");
+        let sql = format!(
+            "SELECT count(*) FROM (SELECT ts FROM readings ORDER BY {order} LIMIT 20000) t"
+        );
         assert_eq!(node.ask(&sql).await.unwrap(), ["20000"]);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_key_that_may_be_null_is_hashed_beside_one_that_may_not() {
+    let node = farm().await;
+    let rows = "(SELECT * FROM readings WHERE ts < '2026-10-02 03:00')";
+    for join in ["INNER", "LEFT", "FULL"] {
+        // Field 0 is the constant that stands for NULL.
+        let sql = format!(
+            "SELECT a.field, b.field, count(*) FROM {rows} a {join} JOIN {rows} b
+             ON a.depth = b.depth AND a.field IS NOT DISTINCT FROM b.field GROUP BY 1, 2"
+        );
+        let plan = checked_plan(&node, &sql).await;
+        assert!(plan.contains("a.field END = CASE"), "{plan}");
     }
 }

@@ -15,7 +15,8 @@ use arrow::datatypes::DataType::{Float32, Float64, Int8, Int16, Int32};
 use datafusion::common::tree_node::{Transformed, TransformedResult};
 use datafusion::common::{DFSchema, Result};
 use datafusion::functions::expr_fn::coalesce;
-use datafusion::logical_expr::expr::AggregateFunction;
+use datafusion::logical_expr::expr::{AggregateFunction, NullTreatment};
+use datafusion::logical_expr::utils::conjunction;
 use datafusion::logical_expr::{
     Aggregate, AggregateUDF, Expr, ExprSchemable, LogicalPlan, cast, ident, lit,
 };
@@ -29,9 +30,6 @@ use crate::summary::weighted::{keeps_a_tally, weighted};
 /// `aggregate`, whose input leads to a union by `way`, in that form, if any branch then reads summaries.
 pub(super) fn rewrite(planner: &Planner, aggregate: &Aggregate, way: &Way) -> Rewritten {
     let Aggregate { input, group_expr, aggr_expr, schema, .. } = aggregate;
-    if group_expr.iter().chain(aggr_expr).any(Expr::is_volatile) {
-        return Ok(None);
-    }
     let [keys, partial, merged] = ["key", "partial", "whole"].map(|it| Named(it, Vec::new()));
     let mut parts = Parts { planner, input: input.schema(), keys, partial, merged };
     let mut key = |it: Expr| Ok(Transformed::yes(parts.keys.column(it.unalias_nested().data)));
@@ -126,6 +124,7 @@ impl Parts<'_> {
                     .map(|(whole, part)| self.merged_by(whole, part, &call));
                 variance(&name, [count, least, greatest, self.merged.column(m2)]).ok()
             }
+            "first_value" | "last_value" if !call.params.distinct => Some(self.picked(call)),
             _ if keeps_a_tally(&call, &data_type) => {
                 let rows = self.partial.column(self.function("count").call(vec![lit(1i64)]));
                 let call = self.over_keys(call);
@@ -152,6 +151,24 @@ impl Parts<'_> {
     fn merged_by(&mut self, whole: &str, part: &str, call: &AggregateFunction) -> Expr {
         let part = self.of_branch(part, call);
         self.merged.column(self.function(whole).call(vec![part]))
+    }
+
+    /// `call` of what it picks in each branch that has a row for it, in order of that row's keys.
+    fn picked(&mut self, mut call: AggregateFunction) -> Expr {
+        let mut of_rows = call.clone();
+        if of_rows.params.null_treatment.take() == Some(NullTreatment::IgnoreNulls) {
+            let tests = of_rows.params.filter.take().map(|it| *it).into_iter();
+            let has_value = call.params.args[0].clone().is_not_null();
+            of_rows.params.filter = conjunction(tests.chain([has_value])).map(Box::new);
+        }
+        let order = call.params.order_by.iter_mut().map(|it| &mut it.expr);
+        for operand in call.params.args.iter_mut().chain(order) {
+            of_rows.params.args = vec![std::mem::take(operand)];
+            *operand = self.partial.column(Expr::AggregateFunction(of_rows.clone()));
+        }
+        (of_rows.params.args, of_rows.params.order_by) = (vec![lit(1i64)], Vec::new());
+        call.params.filter = Some(Box::new(self.of_branch("count", &of_rows).gt(lit(0i64))));
+        self.merged.column(Expr::AggregateFunction(call))
     }
 
     /// `call`, with all that it looks at among the keys of the branches.

@@ -5,7 +5,7 @@
 //!
 //! - The first rows of a sort are among the first of each branch.
 //! - A row that is picked as the latest of its group is the latest of that group in its own branch.
-//! - An aggregate is [merged](merge) from those of the branches.
+//! - An aggregate is [merged](merge) from those of the branches. So are the distinct keys that `EXISTS` needs.
 
 mod merge;
 
@@ -13,7 +13,7 @@ use std::sync::Arc;
 
 use datafusion::common::{JoinType, Result};
 use datafusion::execution::SessionState;
-use datafusion::logical_expr::{Expr, LogicalPlan, Projection, Sort, Union, ident};
+use datafusion::logical_expr::{Aggregate, Expr, LogicalPlan, Projection, Sort, Union, ident};
 
 use super::ends::MOST_ROWS;
 use super::lineage::{Above, Trace, with_input};
@@ -132,9 +132,28 @@ pub(super) fn rewrite(planner: &Planner, plan: &LogicalPlan) -> Rewritten {
     if let Some(picked) = picked(planner, plan)? {
         return Ok(Some(picked));
     }
-    let LogicalPlan::Aggregate(aggregate) = plan else { return Ok(None) };
-    let Some(way) = Way::of(&aggregate.input)? else { return Ok(None) };
-    if has_subquery(plan)? { Ok(None) } else { merge::rewrite(planner, aggregate, &way) }
+    let side = match plan {
+        LogicalPlan::Aggregate(_) => 0,
+        LogicalPlan::Join(join) => match join.join_type {
+            JoinType::LeftSemi | JoinType::LeftAnti | JoinType::LeftMark => 1,
+            JoinType::RightSemi | JoinType::RightAnti | JoinType::RightMark => 0,
+            _ => return Ok(None),
+        },
+        _ => return Ok(None),
+    };
+    let rows = plan.inputs()[side];
+    let Some(way) = Way::of(rows)? else { return Ok(None) };
+    let columns = Vec::from_iter(rows.schema().columns().into_iter().map(Expr::from));
+    match plan {
+        _ if has_subquery(plan)? || plan.expressions().iter().any(Expr::is_volatile) => Ok(None),
+        LogicalPlan::Aggregate(aggregate) => merge::rewrite(planner, aggregate, &way),
+        _ if columns.is_empty() => Ok(None),
+        _ => {
+            let distinct = Aggregate::try_new(Arc::new(rows.clone()), columns, Vec::new())?;
+            let keys = merge::rewrite(planner, &distinct, &way)?;
+            keys.map(|(keys, report)| Ok((with_input(plan, side, keys)?, report))).transpose()
+        }
+    }
 }
 
 /// `plan`, if it picks rows at the ends of groups, with only those rows of each branch that it would pick among them alone.
