@@ -12,7 +12,6 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Range, RangeInclusive};
 
-use apiary_dialect::functions::arithmetic::ONE_NAN_NAME;
 use apiary_dialect::functions::pattern::{Pattern, is_strftime};
 use apiary_dialect::functions::snap;
 use apiary_dialect::workarounds::as_cast;
@@ -226,11 +225,18 @@ impl<'a> Needs<'a> {
 
     /// Whether `expr` is a function of time alone that never rises, or never falls, wherever it does not fail.
     pub(super) fn is_monotonic_throughout(&self, expr: &Expr) -> bool {
+        let float = |it: &Expr| match it.as_literal()? {
+            ScalarValue::Float64(float) => *float,
+            ScalarValue::Float32(float) => float.map(f64::from),
+            _ => None,
+        };
         let may_jump = expr.exists(|part| {
-            Ok(match part.as_literal() {
-                Some(ScalarValue::Float64(Some(it))) => !it.is_finite(),
-                Some(ScalarValue::Float32(Some(it))) => !it.is_finite(),
-                _ => matches!(part, Expr::TryCast(_)),
+            Ok(match part {
+                Expr::BinaryExpr(it) => it.op == Operator::Divide && float(&it.right) == Some(0.0),
+                _ => {
+                    matches!(part, Expr::TryCast(_))
+                        || float(part).is_some_and(|it| !it.is_finite())
+                }
             })
         });
         // A `CASE` only marks where a product overflows, which in a query is an error.
@@ -424,7 +430,7 @@ impl<'a> Needs<'a> {
                 | "to_timestamp_micros",
                 0,
             ) => {}
-            (snap::NAME | "in_days" | "nearest_whole" | ONE_NAN_NAME, 0) => {}
+            (snap::NAME | "in_days" | "nearest_whole", 0) => {}
             ("date_part", 1) if matches!(self.type_of(argument)?, DataType::Duration(_)) => {
                 let part = function.args[0].as_literal()?.try_as_str()??.to_lowercase();
                 matches!(part.trim_matches('\''), "epoch" | "day").then_some(())?;

@@ -115,6 +115,9 @@ impl Questions {
                 "sensor IN ('s0', 's7')",
                 "sensor LIKE 's1%'",
                 "mode = 'test'",
+                "sensor = ANY(CAST('{s2,s10,NULL}' AS TEXT[]))",
+                "upper(sensor) || r.field ~ '^S[45]'",
+                "date_trunc('hour', ts) IN ('2026-10-03 04:00', '2026-10-25 01:00')",
             ]),
         }
     }
