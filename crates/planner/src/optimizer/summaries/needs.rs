@@ -29,6 +29,7 @@ use datafusion::logical_expr::{
 };
 
 use super::lineage::{Trace, table_column};
+use super::monotonic::Monotonic;
 use super::readings::{self, Limit, Uses};
 use crate::summary::extreme_time::ExtremeTime;
 
@@ -222,6 +223,35 @@ impl<'a> Needs<'a> {
         Ok(is_monotonic)
     }
 
+    /// Whether `expr` is a function of time alone that never rises, or never falls, wherever it does not fail.
+    pub(super) fn is_monotonic_throughout(&self, expr: &Expr) -> bool {
+        let float = |it: &Expr| match it.as_literal()? {
+            ScalarValue::Float64(float) => *float,
+            ScalarValue::Float32(float) => float.map(f64::from),
+            _ => None,
+        };
+        let may_jump = expr.exists(|part| {
+            Ok(match part {
+                Expr::BinaryExpr(it) => it.op == Operator::Divide && float(&it.right) == Some(0.0),
+                _ => {
+                    matches!(part, Expr::TryCast(_))
+                        || float(part).is_some_and(|it| !it.is_finite())
+                }
+            })
+        });
+        // A `CASE` only marks where a product overflows, which in a query is an error.
+        let mut stretches = Vec::new();
+        may_jump.is_ok_and(|it| !it)
+            && self.is_monotonic(expr, &mut stretches)
+            && stretches.iter().all(|it| matches!(it, Expr::Case(_)))
+    }
+
+    /// Whether `expr` rises with time, if it is a [formula](Monotonic) of that.
+    pub(super) fn rises(&self, expr: &Expr) -> Option<bool> {
+        expr.column_refs().into_iter().all(|it| self.is_time(&it.clone().into())).then_some(())?;
+        Some(Monotonic::of(self.session, expr, &self.schema)?.rises)
+    }
+
     fn add_probes(&mut self, probes: Vec<Expr>) {
         for probe in probes {
             if !self.probes.contains(&probe) {
@@ -400,7 +430,7 @@ impl<'a> Needs<'a> {
                 | "to_timestamp_micros",
                 0,
             ) => {}
-            (snap::NAME | "in_days", 0) => {}
+            (snap::NAME | "in_days" | "nearest_whole", 0) => {}
             ("date_part", 1) if matches!(self.type_of(argument)?, DataType::Duration(_)) => {
                 let part = function.args[0].as_literal()?.try_as_str()??.to_lowercase();
                 matches!(part.trim_matches('\''), "epoch" | "day").then_some(())?;
