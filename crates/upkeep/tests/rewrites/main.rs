@@ -3,6 +3,7 @@
 mod ageing;
 mod alter;
 mod audit;
+mod bill;
 mod columns;
 mod corrections;
 mod delete;
