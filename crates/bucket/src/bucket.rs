@@ -77,6 +77,8 @@ pub(crate) enum Traffic {
     Urgent,
     /// Urgent, and [for a later reader](Bucket::reading_ahead).
     Ahead,
+    /// [Copied early](Bucket::pressing), and never held back.
+    Pressing,
     Bulk {
         flow: Arc<Flow>,
         least_window_bytes: u64,
@@ -216,14 +218,14 @@ impl Bucket {
     pub(crate) fn least_window_bytes(&self) -> u64 {
         match self.traffic {
             Traffic::Bulk { least_window_bytes, .. } => least_window_bytes,
-            Traffic::Ordinary | Traffic::Unhurried | Traffic::Urgent | Traffic::Ahead => 0,
+            _ => 0,
         }
     }
 
     pub(crate) fn flow(&self) -> Option<&Arc<Flow>> {
         match &self.traffic {
             Traffic::Bulk { flow, .. } => Some(flow),
-            Traffic::Ordinary | Traffic::Unhurried | Traffic::Urgent | Traffic::Ahead => None,
+            _ => None,
         }
     }
 
@@ -238,6 +240,13 @@ impl Bucket {
     #[must_use]
     pub fn urgent(&self) -> Bucket {
         Bucket { traffic: Traffic::Urgent, ..self.clone() }
+    }
+
+    /// The same bucket, for the steps of a commit that is late or that many wait for. Small reads are copied as
+    /// [urgent](Bucket::urgent) ones are, and so are small writes. None waits its turn at a store that says to slow down.
+    #[must_use]
+    pub fn pressing(&self) -> Bucket {
+        Bucket { traffic: Traffic::Pressing, ..self.clone() }
     }
 
     /// The same bucket, for polls that nearly always find nothing. A slow request is copied only once its
@@ -303,6 +312,12 @@ impl Bucket {
     /// have made some dozens of requests agree on these moments to within about a round trip.
     pub fn next_tick(&self, period: Duration, after: Moment) -> Moment {
         self.shared.clock.next_tick(period, after)
+    }
+
+    /// The store's time in milliseconds, as those nodes agree on it. Unlike [`Bucket::store_time`] it may step either way
+    /// at any time, so it is only for guessing when another node will act.
+    pub fn agreed_time_ms(&self) -> i64 {
+        self.shared.clock.agreed_time_ms(self.env().now())
     }
 
     /// How long a small request has typically taken of late.

@@ -72,6 +72,7 @@ impl Haste {
         match verb {
             Verb::Get if body_bytes <= DOUBLED_READ_BYTES => &[Haste::Doubled, Haste::Early],
             Verb::Get if body_bytes <= EARLY_READ_BYTES => &[Haste::Early],
+            Verb::Put if body_bytes < LARGE_UPLOAD_BYTES => &[Haste::Early],
             Verb::List => &[Haste::Listing],
             _ => &[],
         }

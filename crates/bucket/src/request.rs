@@ -179,7 +179,7 @@ impl Bucket {
         let (shared, env) = (&self.shared, self.env());
         let backpressure = &shared.backpressure;
         let may_wait = verb != Verb::Put
-            && (!matches!(self.traffic, Traffic::Ordinary)
+            && (!matches!(self.traffic, Traffic::Ordinary | Traffic::Pressing)
                 || self.precedence == Precedence::GivesWay);
         if may_wait {
             backpressure.throttle.take_turn().await;
@@ -188,7 +188,9 @@ impl Bucket {
         let timing = (verb == Verb::Get && body_bytes == 0).then(|| backpressure.time_read());
         let is_near = shared.pacer.is_near();
         let mut schedule = shared.timings.lock().schedule(verb, body_bytes, is_near);
-        let haste = (self.is_urgent() && !is_near && backpressure.throttle.allows_haste())
+        let is_hasty =
+            matches!(self.traffic, Traffic::Pressing) || self.is_urgent() && verb != Verb::Put;
+        let haste = (is_hasty && !is_near && backpressure.throttle.allows_haste())
             .then(|| shared.haste(verb, body_bytes));
         let (haste, _permit) = haste.flatten().unzip();
         schedule.haste = haste;

@@ -90,15 +90,16 @@ impl StoreClock {
         age.min(now - state.moved_at)
     }
 
+    /// See [`Bucket::agreed_time_ms`](crate::Bucket::agreed_time_ms).
+    pub(crate) fn agreed_time_ms(&self, at: Moment) -> i64 {
+        let (then, stated) = self.state.lock().latest_stated;
+        (stated + (at - then) - (then - at)).timestamp_millis()
+    }
+
     /// See [`Bucket::next_tick`](crate::Bucket::next_tick).
     pub(crate) fn next_tick(&self, period: Duration, after: Moment) -> Moment {
-        let (then, stated) = self.state.lock().latest_stated;
-        let time = stated + (after - then) - (then - after);
-        let period_ms = period.as_millis().max(1) as i64;
-        after
-            + Duration::from_millis(
-                (period_ms - time.timestamp_millis().rem_euclid(period_ms)) as u64,
-            )
+        let (time_ms, period_ms) = (self.agreed_time_ms(after), period.as_millis().max(1) as i64);
+        after + Duration::from_millis((period_ms - time_ms.rem_euclid(period_ms)) as u64)
     }
 
     /// Learns from the store having said `stated` at some point between `sent` and now.

@@ -140,7 +140,9 @@ impl Farm {
             }
         }
         let read_gb = bytes_read as f64 * months / 1e9;
-        println!("{self:?}\n${dollars:.0}, {read_gb:.0} GB; waits {p50:.2?}, {p99:.2?}, {longest:.2?}");
+        println!(
+            "{self:?}\n${dollars:.0}, {read_gb:.0} GB; waits {p50:.2?}, {p99:.2?}, {longest:.2?}"
+        );
         Month { dollars, p99 }
     }
 }
