@@ -61,11 +61,6 @@ impl Floor {
         self.read_from(&self.chain).await
     }
 
-    /// The same, for a reader that a person is [waiting for](Bucket::urgent).
-    pub async fn read_urgently(&self) -> Result<Slot> {
-        self.read_from(&self.urgent_chain()).await
-    }
-
     /// The same through another handle on the `bucket`.
     pub async fn read_through(&self, bucket: Bucket) -> Result<Slot> {
         self.read_from(&Chain::new(bucket, &self.chain.prefix)).await
@@ -74,7 +69,7 @@ impl Floor {
     /// The same, for a reader that knows nothing of a floor that has likely risen. That takes two round trips and not four.
     pub async fn read_first(&self) -> Result<Slot> {
         if self.mark().next > Slot::FIRST {
-            return self.read_urgently().await;
+            return self.read_from(&self.urgent_chain()).await;
         }
         let (chain, first) = (self.urgent_chain(), self.chain.key(Slot::FIRST));
         let hint_key = chain.hint_key();

@@ -43,12 +43,22 @@ pub(crate) enum CommitRequest {
         #[serde(rename = "basis")]
         base_version: Version,
         requests: Vec<Request>,
+        #[serde(default)]
+        outlook: Outlook,
     },
     /// The write queue ends here. Anyone may write this; every other commit request is the write queue owner's.
     Fence,
     /// Stands for a commit request that could not be decoded, so that it does not block its write queue.
     #[serde(skip)]
     Unreadable,
+}
+
+/// What a writer expects of its next commit request. It only tells the committer where and when to look.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub(crate) struct Outlook {
+    /// When it is [due](super::cadence), in the time that nodes agree on.
+    pub(crate) due_ms: Option<i64>,
 }
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
@@ -236,6 +246,18 @@ pub(crate) fn batch_bytes(batch: &RecordBatch) -> usize {
 }
 
 impl CommitRequest {
+    #[cfg(test)]
+    pub(crate) fn of(base_version: Version, requests: Vec<Request>) -> CommitRequest {
+        CommitRequest::Requests { base_version, requests, outlook: Outlook::default() }
+    }
+
+    pub(crate) fn outlook(&self) -> Outlook {
+        match self {
+            CommitRequest::Requests { outlook, .. } => *outlook,
+            CommitRequest::Fence | CommitRequest::Unreadable => Outlook::default(),
+        }
+    }
+
     /// Whether a write queue that the ledger does not know may have been forgotten since this was written.
     pub(crate) fn predates(&self, watermark: Version) -> bool {
         match self {
@@ -397,7 +419,7 @@ mod tests {
         let operation =
             Operation::Append { table, rows: 2, files, is_inline: true, inline, time_column: None };
         let requests = vec![Request::new(None, operation); 2];
-        let commit_request = CommitRequest::Requests { base_version: Version(1), requests };
+        let commit_request = CommitRequest::of(Version(1), requests);
         let encoded = commit_request.encode("key").unwrap();
         assert_eq!(CommitRequest::decode("key", &encoded), commit_request);
 

@@ -7,10 +7,11 @@
 //! the slot.
 
 use std::collections::{BTreeSet, VecDeque};
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
-use apiary_bucket::{Moment, Task};
+use apiary_bucket::{Bucket, Moment, Task};
 use apiary_swarm::{LeaseLost, NodeId};
 use arrow::array::RecordBatch;
 use tokio::sync::mpsc;
@@ -20,6 +21,7 @@ use super::departure::Departure;
 use super::draft::{Draft, QueuedRequest};
 use super::loss_check::LossCheck;
 use super::overlaps::{Member, Overlaps};
+use super::polling_rate::{FEW_WRITE_QUEUES, is_near};
 use super::post_commit_work::Won;
 use super::precedence::Precedence;
 use super::queue_poller::{QueuePoller, Queued};
@@ -42,6 +44,13 @@ pub(crate) const LINGER: Duration = Duration::from_secs(15);
 const PACE_PER_WRITE_QUEUE: Duration = Duration::from_millis(30);
 const SLOWEST_PACE: Duration = Duration::from_millis(250);
 const CROWD: usize = 32;
+/// Far from the store, many boards that flush on timers are given versions at an even pace, which they can
+/// [foresee](super::forecast). It is the time in which so many commit requests come, within these bounds.
+const COMMIT_REQUESTS_PER_VERSION: f64 = 4.0;
+const STEADY_PACE: RangeInclusive<Duration> =
+    Duration::from_millis(400)..=Duration::from_millis(600);
+/// Early copies of a version's two PUTs cost about one more, which so many writers can afford between them.
+const WORTH_PRESSING: usize = 8;
 /// Commit requests that one listing showed are read side by side. The last is waited for only this long.
 const LONGEST_BURST: Duration = Duration::from_millis(50);
 /// The shortest pause before drafting again, when every waiting commit request is held up by
@@ -216,9 +225,16 @@ impl Committer<'_> {
 
     /// The earliest and the latest time for the next version, whose first commit request has just come.
     fn pace(&self) -> (Moment, Moment) {
-        let now = self.context.ledger.bucket.env().now();
-        let others = self.queue_poller.write_queues_awake().saturating_sub(1) as u32;
-        let pace = SLOWEST_PACE.min(PACE_PER_WRITE_QUEUE * others);
+        let (bucket, traffic) = (&self.context.ledger.bucket, self.queue_poller.traffic());
+        let (now, others) = (bucket.env().now(), traffic.awake.saturating_sub(1) as u32);
+        let pace =
+            match traffic.awake > FEW_WRITE_QUEUES && !traffic.is_any_busy && !is_near(bucket) {
+                true => Duration::from_secs_f64(
+                    COMMIT_REQUESTS_PER_VERSION / traffic.commit_requests_per_second,
+                )
+                .clamp(*STEADY_PACE.start(), *STEADY_PACE.end()),
+                false => SLOWEST_PACE.min(PACE_PER_WRITE_QUEUE * others),
+            };
         let earliest = self.last_round.map_or(now, |last| last + pace);
         (earliest, earliest.max(now + LONGEST_BURST.min(pace)))
     }
@@ -239,7 +255,9 @@ impl Committer<'_> {
             ledger.bucket.env().sleep(LEAST_PAUSE.max(ledger.bucket.round_trip() / 2)).await;
             return Ok(true);
         };
-        let file = self.upload(rows).await?;
+        let is_pressing = commit_requests.len() >= WORTH_PRESSING;
+        let bucket = if is_pressing { ledger.bucket.pressing() } else { ledger.bucket.clone() };
+        let file = self.upload(rows, &bucket).await?;
         entry.changes.extend(file.clone().map(Change::AddFile));
         if let Some(sealing) = self.sealing.take_if(|sealing| sealing.is_finished()) {
             match sealing.await {
@@ -261,7 +279,7 @@ impl Committer<'_> {
         };
 
         // After an error the version may be ours all the same, so the file must stay.
-        if !ledger.claim(&entry).await? {
+        if !ledger.claim_through(&bucket, &entry).await? {
             if file.is_some() && ledger.is_intact_from(entry.version).await? {
                 data_file::discard(&ledger.bucket, &ledger.table, file.as_slice()).await;
             }
@@ -408,9 +426,9 @@ impl Committer<'_> {
     }
 
     /// Writes everybody's small batches as one file.
-    async fn upload(&mut self, rows: Vec<RecordBatch>) -> Result<Option<Add>> {
+    async fn upload(&mut self, rows: Vec<RecordBatch>, bucket: &Bucket) -> Result<Option<Add>> {
         let Context { ledger, lease, common, .. } = self.context;
-        let (bucket, env) = (&ledger.bucket, ledger.bucket.env());
+        let env = bucket.env();
         let Some(definition) = self.state.definition.as_ref().filter(|_| !rows.is_empty()) else {
             return Ok(None);
         };

@@ -5,13 +5,14 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use apiary_bucket::{Moment, Slot};
+use apiary_bucket::{Bucket, Moment, Slot};
 use apiary_swarm::{Hold, LeaseLost, NodeId};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, OwnedSemaphorePermit, oneshot};
 
 use super::commit_request::CommitRequest;
 use super::draft::QueuedRequest;
+use super::forecast::Forecast;
 use super::head_hint::HeadHint;
 use super::polling_rate::{PollingRate, is_near, list_every};
 use super::takeover_timer::{Advice, TakeoverTimer};
@@ -26,6 +27,11 @@ const MOST_READ_AHEAD: u64 = 16;
 const LONG_STREAK: u64 = 32;
 /// A steady writer among many reads this many versions one or two at a time before it starts to read further ahead.
 const READ_SPARINGLY: u64 = 6;
+/// A forecast that has let it read this many in a row is too slow.
+const TRUST_FORECAST: u64 = 12;
+/// A write that has waited this long is at risk of taking two seconds.
+const LATE_AFTER: Duration = Duration::from_secs(1);
+const PRESS_FOR: Duration = Duration::from_secs(1);
 /// A writer leaves room in each compact header for half as many commit results again as the fullest recent version
 /// had, and at least for this many. That estimate falls by a quarter for each version that it reads.
 const LEAST_EXPECTED_RESULTS: usize = 32;
@@ -81,6 +87,8 @@ struct Due {
     earliest_head_hint: Moment,
     /// `None` if the store is far away, since its round trips then vary too much to tell.
     latest: Option<Moment>,
+    /// From then on its reads are [pressing](Bucket::pressing).
+    late: Moment,
 }
 
 struct Follower<'a> {
@@ -93,6 +101,7 @@ struct Follower<'a> {
     streak: u64,
     /// How many commit results it leaves room for in a compact header.
     expected_results: usize,
+    forecast: Forecast,
     takeover_timer: Option<(Slot, TakeoverTimer)>,
 }
 
@@ -105,6 +114,7 @@ pub(crate) async fn follow(context: &Context, head_hint: HeadHint) -> LeaseLost 
         head_hint,
         streak: 0,
         expected_results: LEAST_EXPECTED_RESULTS,
+        forecast: Forecast::default(),
         takeover_timer: None,
     };
     let mut last_step = env.now();
@@ -146,31 +156,14 @@ impl Follower<'_> {
             }
             self.skip_ahead().await?;
         }
-        // The commit result is equally likely to appear at any moment until it is due. Sleeping for
-        // half of the time that is left takes few polls, and adds least to the longest waits.
-        let due = self.commit_result_due();
-        if let Some(latest) =
-            due.and_then(|due| due.latest).filter(|_| is_behind || self.streak == 0)
-        {
-            env.sleep((latest - env.now()) / 2).await;
-        }
-        // One new version is no sign that there are more, unless we are waiting for several.
-        // A far store gains a version in a few round trips, so reading singly would hardly catch up with it.
-        let streak = match due.filter(|_| self.streak < READ_SPARINGLY) {
-            Some(Due { latest: Some(_), .. }) => 0,
-            Some(Due { latest: None, .. }) => self.streak.min(2),
-            _ => self.streak,
-        };
-        let read_ahead = streak
-            .clamp(1, MOST_READ_AHEAD)
-            .max(unanswered.commit_requests.lock().len().min(2) as u64);
-        let asked_at = env.now();
+        let read_ahead = self.until_worth_reading(is_behind).await;
+        let (asked_at, asked_ms) = (env.now(), ledger.bucket.agreed_time_ms());
         let entries = self.read(read_ahead).await?;
         let count = entries.len() as u64;
 
         let has_news = entries.iter().any(|entry| entry.concerns(lease.node()));
         if has_news {
-            if !ledger.is_intact_after(self.unchecked_from).await? {
+            if !ledger.is_intact_through(&self.bucket(), self.unchecked_from).await? {
                 return self.start_afresh().await;
             }
             let (next, stamp) =
@@ -180,11 +173,14 @@ impl Follower<'_> {
         }
         for entry in &entries {
             self.head_hint.advance(entry);
+            self.forecast.reach(self.head_hint.position());
+            self.forecast.note_found(entry.version, entry.stamp, asked_ms);
             self.answer(entry)?;
         }
 
         self.streak = if count == read_ahead { self.streak + count } else { 0 };
         if self.streak == 0 && !has_news {
+            self.forecast.note_missing(self.head_hint.next, asked_ms);
             unanswered.note_head(asked_at, &self.head_hint);
             let pause = self.watch_for_takeover().await?;
             env.timeout(pause, unanswered.news.notified()).await;
@@ -192,15 +188,58 @@ impl Follower<'_> {
         Ok(())
     }
 
+    /// Waits until the next version is likely to be there, and says how many to ask for.
+    async fn until_worth_reading(&self, is_behind: bool) -> u64 {
+        let Context { ledger, unanswered, .. } = self.context;
+        let (env, due) = (ledger.bucket.env(), self.commit_result_due());
+        let forecast = self.forecast.next_read(ledger.bucket.agreed_time_ms());
+        let expected = match (due.map(|due| due.latest), forecast) {
+            (Some(None), Some((wait, count))) if self.streak < TRUST_FORECAST => {
+                if !self.context.is_committer() {
+                    env.sleep(wait).await;
+                }
+                count
+            }
+            // A far store gains a version in a few round trips, so reading singly would hardly catch up with it.
+            (Some(None), _) if self.streak < READ_SPARINGLY => self.streak.min(2),
+            (Some(Some(latest)), _) => {
+                // The commit result is equally likely to appear at any moment until it is due. Sleeping for
+                // half of the time that is left takes few polls, and adds least to the longest waits.
+                if is_behind || self.streak == 0 {
+                    env.sleep((latest - env.now()) / 2).await;
+                }
+                if self.streak < READ_SPARINGLY { 0 } else { self.streak }
+            }
+            _ => self.streak,
+        };
+        // One new version is no sign that there are more, unless we are waiting for several.
+        expected
+            .clamp(1, MOST_READ_AHEAD)
+            .max(unanswered.commit_requests.lock().len().min(2) as u64)
+    }
+
+    /// The handle with which to read just now. Copies would be of no help to a write that waits for a takeover.
+    fn bucket(&self) -> Bucket {
+        let bucket = &self.context.ledger.bucket;
+        let lateness = self.commit_result_due().map(|due| bucket.env().since(due.late));
+        match lateness.is_some_and(|it| !it.is_zero() && it < PRESS_FOR) {
+            true => bucket.pressing(),
+            false => bucket.clone(),
+        }
+    }
+
     /// Reads up to `most` versions. On a table with many write queues it reads only their compact
     /// headers, which say what concerns this node.
     async fn read(&mut self, most: u64) -> Result<Vec<Arc<Entry>>> {
-        let Context { ledger, lease, .. } = self.context;
+        let Context { ledger, lease, unanswered, .. } = self.context;
+        let (bucket, reads_on) = (self.bucket(), unanswered.commit_requests.lock().len() > 1);
         let (from, expected) = (self.head_hint.next, &mut self.expected_results);
         if !self.head_hint.has_many_write_queues() {
             return ledger.read(from, most).await;
         }
-        let entries = ledger.read_compact_headers((from, most), lease.node(), *expected).await?;
+        let entries = ledger
+            .read_compact_headers(&bucket, (from, most), lease.node(), *expected, reads_on)
+            .await?;
         for (_, results) in &entries {
             *expected = (*expected * 3 / 4).max(results + results / 2).max(LEAST_EXPECTED_RESULTS);
         }
@@ -216,11 +255,14 @@ impl Follower<'_> {
             self.head_hint.has_many_write_queues() && it.polling_rate == PollingRate::Steady
         })?;
         let after = |round_trips| commit_request.sent_at + bucket.round_trip() * round_trips;
+        let late = after(5).max(commit_request.sent_at + LATE_AFTER);
         Some(match is_near(bucket) {
-            true => {
-                Due { earliest_head_hint: after(5), latest: Some(after(5) + list_every(bucket)) }
-            }
-            false => Due { earliest_head_hint: after(2), latest: None },
+            true => Due {
+                earliest_head_hint: after(5),
+                latest: Some(after(5) + list_every(bucket)),
+                late,
+            },
+            false => Due { earliest_head_hint: after(3), latest: None, late },
         })
     }
 
@@ -243,6 +285,7 @@ impl Follower<'_> {
                 unanswered.forget_head();
             }
             (self.unchecked_from, self.head_hint, self.streak) = (target.position(), target, 2);
+            self.forecast.reach(self.unchecked_from);
         }
         Ok(())
     }

@@ -35,6 +35,7 @@
 //! at the same time are committed in no particular order.
 
 pub(crate) mod abandoned;
+mod cadence;
 mod column_change;
 pub(crate) mod commit_request;
 mod committer;
@@ -44,6 +45,7 @@ mod envelope;
 mod fence;
 mod flaws;
 mod follower;
+mod forecast;
 mod head_hint;
 pub(crate) mod joint;
 mod loss_check;

@@ -3,11 +3,12 @@
 //! Commit requests are only ever *taken* by a GET of the next slot in a write queue, so they arrive in order and
 //! none is skipped. All the rest of this module decides when such a GET is worth its price:
 //!
-//! - **Rhythm.** Boards flush on a timer, and busy clients write again as soon as they are
-//!   answered. A write queue is probed keenly around the time that its last gap predicts.
+//! - **Rhythm.** A board that flushes on a timer [says](super::cadence) when its next commit request is due, and is
+//!   probed from then on. Busy clients write again as soon as they are answered, and are probed keenly.
 //! - **Listing.** With many write queues, one LIST is cheaper than a GET for each. If the store is near
 //!   there is time to spare, and only busy write queues are probed at all: the rest come in one burst after
-//!   each listing, which makes one version of them.
+//!   each listing, which makes one version of them. If it is far and most requests come when they are due,
+//!   listings are few.
 //! - **SnapshotCheck.** A listing that lacks a commit request which we have already read is stale. For a while
 //!   after that, and whenever there are too few write queues for a LIST to pay, every write queue is probed.
 //! - **[Wake-up hints](super::wake_hints)** wake write queues that nobody is watching.
@@ -24,6 +25,7 @@ use futures::stream::FuturesOrdered;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, mpsc};
 
+use super::cadence;
 use super::commit_request::CommitRequest;
 use super::draft::QueuedRequest;
 use super::polling_rate::{self, BUSY_GAP, FEW_WRITE_QUEUES, REST_AFTER, is_near};
@@ -35,6 +37,10 @@ use crate::{Error, Result, TableName};
 const DOUBT_FOR: Duration = Duration::from_secs(30);
 /// Even a trusted listing is checked now and then, or its going stale would pass unnoticed.
 const SPOT_CHECK_EVERY: Duration = Duration::from_secs(15);
+/// Between listings, while most commit requests come when they are due.
+const LIST_FOR_STRAYS_EVERY: Duration = Duration::from_secs(1);
+/// Stands for the gap of a write queue that has had only one commit request.
+const USUAL_GAP: Duration = Duration::from_secs(5);
 const MOST_READ_AHEAD: u64 = 8;
 /// How many commit requests a listing is checked against.
 const WITNESSES: usize = 32;
@@ -99,6 +105,8 @@ struct Clues {
     /// Commit requests that this node wrote itself, and need not read back.
     handed_over: BTreeMap<Slot, Arc<CommitRequest>>,
     rhythm: Option<Rhythm>,
+    /// When its writer means to send the next.
+    due: Option<Moment>,
     /// When its wake-up hint rang, if no commit request has been found since.
     rung: Option<Moment>,
 }
@@ -109,6 +117,17 @@ struct Rhythm {
     last: Moment,
     /// How long after the one before.
     gap: Option<Duration>,
+}
+
+/// How the write queues have been used of late.
+#[derive(Debug, Default)]
+pub(crate) struct Traffic {
+    pub(crate) awake: usize,
+    /// How many of those have said when their next commit request is due, and are not late with it.
+    punctual: usize,
+    /// Whether the clients of any write as fast as they are answered.
+    pub(crate) is_any_busy: bool,
+    pub(crate) commit_requests_per_second: f64,
 }
 
 impl QueuePoller {
@@ -165,9 +184,8 @@ impl QueuePoller {
         searches.push(bucket.spawn(self.write_queues.clone().list()));
     }
 
-    /// How many write queues have been used of late.
-    pub(crate) fn write_queues_awake(&self) -> usize {
-        self.write_queues.awake()
+    pub(crate) fn traffic(&self) -> Traffic {
+        self.write_queues.traffic()
     }
 
     /// Whether some commit request is known to be in its write queue, and is still being read.
@@ -201,13 +219,18 @@ impl WriteQueues {
         }
     }
 
-    fn awake(&self) -> usize {
-        let now = self.shared.bucket.env().now();
-        self.watched
-            .lock()
-            .values()
-            .filter(|(write_queue, _)| write_queue.clues.lock().is_awake(now))
-            .count()
+    fn traffic(&self) -> Traffic {
+        let (now, mut traffic) = (self.shared.bucket.env().now(), Traffic::default());
+        for (write_queue, _) in self.watched.lock().values() {
+            let clues = write_queue.clues.lock();
+            let Some(rhythm) = clues.rhythm.filter(|_| clues.is_awake(now)) else { continue };
+            let gap = rhythm.gap.unwrap_or(USUAL_GAP).max(now - rhythm.last).max(BUSY_GAP);
+            traffic.awake += 1;
+            traffic.punctual += usize::from(clues.awaited(now).is_some());
+            traffic.is_any_busy |= rhythm.is_busy(now);
+            traffic.commit_requests_per_second += gap.as_secs_f64().recip();
+        }
+        traffic
     }
 
     async fn listen(self: Arc<Self>) {
@@ -255,13 +278,16 @@ impl WriteQueues {
                     listing.await.and(Err(Error::Unconfirmed))
                 }
             };
-            let pays = self.awake() > FEW_WRITE_QUEUES;
+            let Traffic { awake, punctual, .. } = self.traffic();
+            let pays = awake > FEW_WRITE_QUEUES;
+            let is_for_strays = pays && punctual * 4 > awake * 3 && !is_near(&self.shared.bucket);
             self.rely_on_listing(pays && matches!(listed, Ok(Some(_))));
             let pause = match listed {
                 // Under heavy traffic a listing takes several pages, and probing each write queue
                 // when its next commit request is expected finds them anyway.
                 Ok(Some(commit_requests)) => {
-                    list_every.max(Duration::from_millis(commit_requests as u64 / 2))
+                    let least = if is_for_strays { LIST_FOR_STRAYS_EVERY } else { list_every };
+                    least.max(Duration::from_millis(commit_requests as u64 / 2))
                 }
                 Ok(None) => DOUBT_FOR,
                 Err(_) => list_every,
@@ -319,7 +345,7 @@ impl Shared {
             let count = commit_requests.len() as u64;
             let has_more = write_queue.clues.lock().advance(count, env.now());
             for (slot, commit_request) in commit_requests {
-                if !self.pass_on(node, slot, commit_request).await {
+                if !self.pass_on((node, &write_queue), slot, commit_request).await {
                     write_queue.clues.lock().rhythm = None;
                     return;
                 }
@@ -337,7 +363,12 @@ impl Shared {
     }
 
     /// Queues a commit request for the committer. False if the write queue is at its end.
-    async fn pass_on(&self, node: NodeId, slot: Slot, commit_request: Probed) -> bool {
+    async fn pass_on(
+        &self,
+        (node, write_queue): (NodeId, &WriteQueue),
+        slot: Slot,
+        commit_request: Probed,
+    ) -> bool {
         let bytes = match &commit_request {
             Probed::Read(encoded) => CommitRequest::decoded_bytes(encoded).min(QUEUE_BYTES),
             Probed::HandedOver(_) => 0,
@@ -350,6 +381,11 @@ impl Shared {
             )),
             Probed::HandedOver(commit_request) => commit_request,
         };
+        write_queue.clues.lock().due = commit_request.outlook().due_ms.and_then(|due_ms| {
+            let wait_ms =
+                u64::try_from(due_ms.saturating_sub(self.bucket.agreed_time_ms())).ok()?;
+            Some(self.bucket.env().now() + Duration::from_millis(wait_ms).min(REST_AFTER))
+        });
         let is_fence = *commit_request == CommitRequest::Fence;
         let queued = (
             QueuedRequest { node, slot, commit_request },
@@ -416,27 +452,38 @@ impl Shared {
         if clues.rung.is_some_and(|rung| now - rung < keen_for) {
             return Some(keen);
         }
-        let Rhythm { last, gap } = clues.rhythm.filter(|_| clues.is_awake(now))?;
+        let rhythm = clues.rhythm.filter(|_| clues.is_awake(now))?;
         let is_listed = self.listing.lock().relied_on;
         let routine = env.jitter(match is_listed {
             true => SPOT_CHECK_EVERY,
             false => probe_interval(&self.bucket),
         });
-
-        let keenly = match gap {
-            Some(gap) if gap < BUSY_GAP && now - last < BUSY_GAP => (now - last).max(gap) / 4,
-            _ if is_listed && is_near(&self.bucket) => routine,
-            // The last commit request was itself found a little late.
-            Some(gap) if now - last < gap + keen_for => {
-                gap.saturating_sub(round_trip * 2 + (now - last))
+        Some(match clues.awaited(now) {
+            _ if rhythm.is_busy(now) => {
+                ((now - rhythm.last).max(rhythm.gap.unwrap_or_default()) / 4).max(keen).min(routine)
+            }
+            Some(due) if !(is_listed && is_near(&self.bucket)) => {
+                // A probe that is sent just after its commit request would overtake it half the time.
+                let until_landed = (due + round_trip / 2 - now).max(keen);
+                if is_listed { until_landed } else { until_landed.min(routine) }
             }
             _ => routine,
-        };
-        Some(keenly.max(keen).min(routine))
+        })
+    }
+}
+
+impl Rhythm {
+    fn is_busy(self, now: Moment) -> bool {
+        self.gap.is_some_and(|gap| gap < BUSY_GAP) && now - self.last < BUSY_GAP
     }
 }
 
 impl Clues {
+    /// When the next commit request is due, unless it is too late to have come from a timer.
+    fn awaited(&self, now: Moment) -> Option<Moment> {
+        self.due.filter(|&due| now < due + cadence::LATEST * 2)
+    }
+
     fn is_awake(&self, now: Moment) -> bool {
         self.rhythm.is_some_and(|rhythm| now - rhythm.last < REST_AFTER)
     }

@@ -11,7 +11,8 @@ use apiary_swarm::{Hold, Holding, Lease, LeaseLost, NodeId, Urgency};
 use parking_lot::Mutex;
 use tokio::sync::{OnceCell, Semaphore, mpsc, oneshot};
 
-use super::commit_request::{CommitRequest, Request};
+use super::cadence::Cadence;
+use super::commit_request::{CommitRequest, Outlook, Request};
 use super::draft::QueuedRequest;
 use super::follower::{self, Decision, Outstanding, Unanswered, Waiter};
 use super::head_hint::HeadHint;
@@ -311,7 +312,7 @@ impl Context {
         let bucket = &self.ledger.bucket;
         let (mut slot, mut base_version) = *self.write_queue.next.lock();
         let mut last_posted: Option<Moment> = None;
-        let mut backlog = std::collections::VecDeque::new();
+        let (mut backlog, mut cadence) = (std::collections::VecDeque::new(), Cadence::default());
         loop {
             if backlog.is_empty() {
                 backlog.push_back(queue.recv().await.ok_or(Error::Unconfirmed)?);
@@ -339,10 +340,18 @@ impl Context {
             }
             let now = bucket.env().now();
             let polling_rate = PollingRate::after(last_posted.replace(now).map(|last| now - last));
+            if taken[0].0.is_append() {
+                cadence.note(now);
+            }
+            let due = cadence.next_due().filter(|&due| due > now);
+            let due_ms = due.map(|due| bucket.agreed_time_ms() + (due - now).as_millis() as i64);
+            let (requests, waiters) = taken.into_iter().unzip();
+            let commit_request =
+                CommitRequest::Requests { base_version, requests, outlook: Outlook { due_ms } };
             // The slot is advanced first, because the ledger may answer the commit request, and
             // this writer be retired, before the reply to the PUT arrives.
             *self.write_queue.next.lock() = (slot.next(), base_version);
-            self.post(slot, base_version, taken, polling_rate, pin).await?;
+            self.post(slot, Arc::new(commit_request), waiters, polling_rate, pin).await?;
             slot = slot.next();
             // Pausing lets requests that come close together share a commit request, so that the
             // committer can keep up.
@@ -355,14 +364,12 @@ impl Context {
     async fn post(
         &self,
         slot: Slot,
-        base_version: Version,
-        requests: Vec<(Request, Waiter)>,
+        commit_request: Arc<CommitRequest>,
+        waiters: Vec<Waiter>,
         polling_rate: PollingRate,
         pin: Option<Hold>,
     ) -> Result<()> {
         let (bucket, node) = (&self.ledger.bucket, self.lease.node());
-        let (requests, waiters) = requests.into_iter().unzip();
-        let commit_request = Arc::new(CommitRequest::Requests { base_version, requests });
         let key = self.ledger.table.commit_request_key(node, slot);
         let bytes =
             commit_request.encode(&key).expect("requests that passed their checks can be encoded");

@@ -133,18 +133,15 @@ impl Ledger {
     /// table's history. Beyond [`Ledger::is_intact_from`], it fails if the version before `start`
     /// is gone.
     pub(crate) async fn is_intact_after(&self, start: Position) -> Result<bool> {
-        self.check_after(start, Care::Usual).await
+        self.is_intact_through(&self.bucket, start).await
     }
 
-    async fn check_after(&self, start: Position, care: Care) -> Result<bool> {
-        let is_intact = async {
-            match care {
-                Care::Usual => self.is_intact_from(start.next).await,
-                Care::Thorough => Ok(self.floor.read_urgently().await?.0 <= start.next.0),
-            }
-        };
+    /// The same through another handle on the `bucket`.
+    pub(crate) async fn is_intact_through(&self, bucket: &Bucket, start: Position) -> Result<bool> {
+        let is_intact =
+            async { Ok(self.floor.read_through(bucket.clone()).await?.0 <= start.next.0) };
         let (is_intact, is_there) =
-            futures::try_join!(is_intact, self.has_version_before(start, care))?;
+            futures::try_join!(is_intact, self.has_version_before(start, bucket))?;
         match is_intact && !is_there {
             true => self.account_for_version_before(start).await,
             false => Ok(is_intact),
@@ -154,8 +151,9 @@ impl Ledger {
     /// Like `is_intact_after`, for a reader that has come to `end`. It also fails if the ledger
     /// does not end there.
     pub(super) async fn judge(&self, start: Position, end: End, care: Care) -> Result<Reading> {
-        let version = end.version;
-        match futures::try_join!(self.check_after(start, care), self.objection(end, care))? {
+        let (version, bucket) = (end.version, self.bucket_for(care));
+        match futures::try_join!(self.is_intact_through(&bucket, start), self.objection(end, care))?
+        {
             (false, _) => Ok(Reading::BelowFloor),
             (true, Objection::None) => Ok(Reading::Whole),
             (true, objection) => Ok(match self.account_for_empty(version).await? {
@@ -189,7 +187,7 @@ impl Ledger {
             Ok(sought.max(outlined.unwrap_or_default()))
         };
         let (is_there, has_successor, witnessed) = futures::try_join!(
-            self.has_version_before(start, Care::Usual),
+            self.has_version_before(start, &self.bucket),
             self.bucket.has(&successor).err_into(),
             witnessed
         )?;
@@ -217,13 +215,13 @@ impl Ledger {
     }
 
     /// Before the first version there is only the bucket, so it is that which must be there.
-    async fn has_version_before(&self, position: Position, care: Care) -> Result<bool> {
+    async fn has_version_before(&self, position: Position, bucket: &Bucket) -> Result<bool> {
         let Some(last) = position.next.previous() else {
             return Ok(self.bucket.check_identity().await.map(|()| true)?);
         };
         let key = self.table.version_key(last);
         let is_as_read = |bytes: &[u8]| position.stamp.is_none_or(|stamp| stamp.is_on(bytes));
-        Ok(match self.bucket_for(care).get_range(&key, 0..Stamp::OPENING_BYTES).await? {
+        Ok(match bucket.get_range(&key, 0..Stamp::OPENING_BYTES).await? {
             Some(opening) if is_as_read(&opening.bytes) => true,
             // No checksum vouches for those few bytes, which may have been garbled on their way.
             Some(_) => self.bucket.get(&key).await?.is_some_and(|whole| is_as_read(&whole.bytes)),

@@ -240,18 +240,21 @@ impl Ledger {
     /// Like `read`, but reads only the [compact headers](crate::compact_header) of the versions,
     /// and keeps only what concerns the writer on `node`. A version that has none, or has many more than
     /// the `expected` commit results, is read again whole. Each entry comes with how many it has.
+    /// Unless it `reads_on`, it stops at the first that concerns that writer.
     pub(crate) async fn read_compact_headers(
         &self,
+        bucket: &Bucket,
         (from, most): (Version, u64),
         node: NodeId,
         expected: usize,
+        reads_on: bool,
     ) -> Result<Vec<(Arc<Entry>, usize)>> {
         let read = |version| async move {
             let is_recent = self.recent_entries.lock().contains_key(&version);
             if !is_recent {
                 let key = self.table.version_key(version);
                 let bytes = 0..Entry::compact_header_within_bytes(expected);
-                let Some(opening) = self.bucket.get_range(&key, bytes).await? else {
+                let Some(opening) = bucket.get_range(&key, bytes).await? else {
                     return Result::Ok(None);
                 };
                 if let Some((entry, count)) =
@@ -266,7 +269,11 @@ impl Ledger {
         let mut reads: FuturesOrdered<_> = (from.0..from.0 + most).map(Version).map(read).collect();
         let mut entries = Vec::new();
         while let Some(entry) = reads.next().await.transpose()?.flatten() {
+            let is_awaited = entry.0.concerns(node);
             entries.push(entry);
+            if is_awaited && !reads_on {
+                break;
+            }
         }
         Ok(entries)
     }
@@ -301,9 +308,9 @@ impl Ledger {
 
     /// Writes `entry` to its version's slot with put-if-absent, and says whether it won. This is
     /// the commit point, provided that the slot is not below the floor.
-    pub(crate) async fn claim(&self, entry: &Arc<Entry>) -> Result<bool> {
+    pub(crate) async fn claim_through(&self, bucket: &Bucket, entry: &Arc<Entry>) -> Result<bool> {
         let key = self.table.version_key(entry.version);
-        match self.bucket.claim(&key, entry.encode(&self.table)).await? {
+        match bucket.claim(&key, entry.encode(&self.table)).await? {
             Claim::Won => drop(self.remember(entry.clone())),
             // A committer that loses deletes the file that it uploaded, so a loss is reported only
             // if the slot clearly holds another committer's version. Anything else may be our own

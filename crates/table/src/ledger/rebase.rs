@@ -78,7 +78,7 @@ impl Ledger {
             kept: None,
             changes: vec![Change::Begin, Change::Define(state.definition.clone())],
         };
-        self.claim(&Arc::new(entry)).await?;
+        self.claim_through(&self.bucket, &Arc::new(entry)).await?;
 
         let encoded = state.clone();
         let (file, size) = self.bucket.env().compute(move || encoded.to_checkpoint()).await?;

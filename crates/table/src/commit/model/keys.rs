@@ -210,10 +210,7 @@ impl Keyed {
         let stamp = Stamp { committer: node(9), at_ms: 0 };
         let mut draft = Draft::new(state, stamp, BTreeMap::new()).with_key_ranges(nearby, None);
         for (write_queue, request) in (0..).zip(requests) {
-            let commit_request = CommitRequest::Requests {
-                base_version: state.next,
-                requests: vec![request.clone()],
-            };
+            let commit_request = CommitRequest::of(state.next, vec![request.clone()]);
             let found = QueuedRequest {
                 node: node(write_queue),
                 slot: Slot::FIRST,

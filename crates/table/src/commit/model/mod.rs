@@ -90,8 +90,7 @@ impl Replica {
 
     /// A commit request for `request`, at the front of the write queue of a `node` that is never fenced.
     fn commit_request(&self, node: NodeId, request: Request) -> QueuedRequest {
-        let commit_request =
-            CommitRequest::Requests { base_version: self.state.next, requests: vec![request] };
+        let commit_request = CommitRequest::of(self.state.next, vec![request]);
         QueuedRequest {
             node,
             slot: self.write_queue(node),

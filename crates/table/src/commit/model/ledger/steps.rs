@@ -99,7 +99,7 @@ impl World {
             inline: None,
             time_column: None,
         };
-        CommitRequest::Requests { base_version, requests: vec![Request::new(None, operation)] }
+        CommitRequest::of(base_version, vec![Request::new(None, operation)])
     }
 
     /// Whatever has ever been in `slot`, which a slow reader may still have in its hands.
