@@ -80,6 +80,8 @@ pub(crate) struct Table {
     pub(crate) lost_expiries: AtomicU64,
     /// The rows of the last snapshot that a job has referred to.
     pub(crate) rows_referred_to: AtomicU64,
+    /// When upkeep last read its ledger to the end.
+    pub(crate) followed_at: parking_lot::Mutex<Option<Moment>>,
     /// Held by the write on this node whose turn it is to replace rows.
     pub(crate) correcting: Arc<tokio::sync::Mutex<()>>,
     /// Those of this node's last write, if they are few.
@@ -116,6 +118,7 @@ impl Table {
             was_overtaken: AtomicBool::new(false),
             lost_expiries: AtomicU64::new(0),
             rows_referred_to: AtomicU64::new(0),
+            followed_at: Default::default(),
             correcting: Arc::default(),
             last_keys: Default::default(),
             member,

@@ -16,6 +16,7 @@ use crate::Summariser;
 use crate::catalog::Catalog;
 use crate::commit::commit_request::{Operation, Request};
 use crate::commit::{self, HOLDING_KIND};
+use crate::ledger::old_manifests::fetch_all;
 use crate::ledger::{Care, Ledger, Outcome};
 use crate::memory::COLUMNS_PART;
 use crate::table::{Closed, Common, Table};
@@ -34,6 +35,8 @@ const SNAPSHOT_BYTES: usize = 4 << 10;
 const MOST_TABLES: usize = 10_000;
 /// Agents send their lines again and again, and the tables are not counted for each request.
 const FULL_FOR_LINES: Duration = Duration::from_secs(60);
+/// Upkeep reads a busy ledger about once a second.
+const FOLLOWED_FOR: Duration = Duration::from_millis(1_500);
 const CONCURRENT_READS: usize = 16;
 
 /// The way in to the tables, for one process.
@@ -212,7 +215,23 @@ impl Tables {
 
     /// The same for fewer requests, where no answer rests on it.
     pub async fn head_for_upkeep(&self, name: &TableName) -> Result<Option<Version>> {
-        Ok(self.table(name).ledger.partial_latest(Care::Usual).await?.next.previous())
+        let table = self.table(name);
+        let state = table.ledger.partial_latest(Care::Usual).await?;
+        *table.followed_at.lock() = Some(table.ledger.bucket.env().now());
+        Ok(state.next.previous())
+    }
+
+    /// [`Tables::snapshot_for_upkeep`] for no request, if [`Tables::head_for_upkeep`] has just read the ledger and this
+    /// node has heard of no later version. So the upkeep tasks of a busy table share one reading.
+    pub async fn followed_snapshot(&self, name: &TableName) -> Result<Snapshot> {
+        let table = self.table(name);
+        let (ledger, followed_at) = (&table.ledger, *table.followed_at.lock());
+        let is_followed =
+            followed_at.is_some_and(|at| ledger.bucket.env().since(at) < FOLLOWED_FOR);
+        match ledger.last_state().filter(|it| is_followed && Some(it.next) >= ledger.reach()) {
+            Some(state) if fetch_all(state.files.manifests()).await? => Snapshot::new(state),
+            _ => table.snapshot().await,
+        }
     }
 
     /// A snapshot of every table, in order of name, unless those would fill the node.

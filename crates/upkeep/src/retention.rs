@@ -49,7 +49,7 @@ impl UpkeepTask for Retention {
 
     fn tend<'a>(&'a self, table: &'a TableName) -> BoxFuture<'a, Result<Round>> {
         Box::pin(async move {
-            let snapshot = match self.tables.snapshot_for_upkeep(table).await {
+            let snapshot = match self.tables.followed_snapshot(table).await {
                 Err(Error::NotFound(_)) => {
                     return Ok(Round { if_changed: IF_CHANGED, at_latest: None, routine: None });
                 }

@@ -23,7 +23,7 @@ pub(crate) const RECENT_FILES: usize = 20_480;
 const CONCURRENT_READS: usize = 16;
 
 /// Fetches `manifests`, and says whether none was lost or damaged.
-pub(super) async fn fetch_all(manifests: &[Arc<Manifest>]) -> Result<bool> {
+pub(crate) async fn fetch_all(manifests: &[Arc<Manifest>]) -> Result<bool> {
     let lacking = Vec::from_iter(manifests.iter().filter(|it| !it.is_fetched()).cloned());
     let fetch = |manifest: Arc<Manifest>| async move { manifest.fetch().await };
     let fetches = stream::iter(lacking).map(fetch).buffer_unordered(CONCURRENT_READS).boxed();

@@ -83,7 +83,7 @@ impl<K: Maker> UpkeepTask for Packer<K> {
 
     fn tend<'a>(&'a self, table: &'a TableName) -> BoxFuture<'a, apiary_table::Result<Round>> {
         Box::pin(async move {
-            let snapshot = match self.workshop.tables.snapshot_for_upkeep(table).await {
+            let snapshot = match self.workshop.tables.followed_snapshot(table).await {
                 Err(apiary_table::Error::NotFound(_)) => None,
                 snapshot => Some(snapshot?),
             };

@@ -70,7 +70,7 @@ impl<K: Maker> Packer<K> {
         let rounds = async {
             let pause = || env.timeout(BETWEEN_OPEN_ROUNDS, is_done.until(|it| it.then_some(())));
             while pause().await.is_none() {
-                let snapshot = self.workshop.tables.snapshot_for_upkeep(table).await?;
+                let snapshot = self.workshop.tables.followed_snapshot(table).await?;
                 if desk.holds_for(&snapshot) {
                     self.restack(&Views::of(&snapshot), desk, missing, true).await?;
                 }
