@@ -79,3 +79,17 @@ pub(crate) fn parse_notice(key: &str) -> Option<Node> {
     let node = Node { id, site, state, disk, slowness, build };
     (notice(&node) == key).then_some(node)
 }
+
+/// The folder of the bundles, in each of which a node has put its commit requests for several tables.
+pub const BUNDLES: &str = "hints/_swarm/bundles";
+
+/// The key for a new bundle of `node`.
+pub fn bundle_key(node: NodeId, random: u64) -> String {
+    format!("{BUNDLES}/{node}-{random:016x}")
+}
+
+/// The node whose bundle is at `key`.
+pub fn parse_bundle_key(key: &str) -> Option<NodeId> {
+    let (node, random) = key.strip_prefix(BUNDLES)?.strip_prefix('/')?.split_once('-')?;
+    node.parse().ok().filter(|_| is_hex(node, 16) && is_hex(random, 16))
+}

@@ -26,7 +26,9 @@ mod upgrade;
 pub use bill::Bill;
 pub use build::Build;
 pub use floors::{SettingsFloor, raise_settings_floor, read_settings_floor};
-pub use keys::{REPLIES_ENDING, STATEMENTS, is_statement_key};
+pub use keys::{
+    BUNDLES, REPLIES_ENDING, STATEMENTS, bundle_key, is_statement_key, parse_bundle_key,
+};
 pub use membership::boards::{Board, Host};
 pub use membership::config::MemberConfig;
 pub use membership::fence::Closer;

@@ -1,5 +1,5 @@
 //! Deleting what the swarm no longer needs: old heartbeats, rosters and boards, closed leases, jobs
-//! that are over, notices, probes and the ids of old statements.
+//! that are over, notices, probes, bundles and the ids of old statements.
 //!
 //! A sweep lists, decides, writes its decision into the [floors](crate::floors), and only then
 //! deletes. It remembers nothing, so any node can make one at any time, and what one leaves undone,
@@ -134,11 +134,14 @@ async fn sweep(member: &Member, age: Duration) -> Result<Vec<NodeId>> {
         return Ok(Vec::new());
     }
 
-    for folder in [keys::NOTICES, PROBES] {
+    for folder in [keys::NOTICES, PROBES, keys::BUNDLES] {
         let lines = bucket.list(folder).await?.into_iter();
         let old_keys = lines.filter(|line| line.last_modified < old).map(|line| line.key);
-        garbage
-            .extend(old_keys.filter(|key| is_probe_key(key) || keys::parse_notice(key).is_some()));
+        garbage.extend(old_keys.filter(|key| {
+            is_probe_key(key)
+                || keys::parse_notice(key).is_some()
+                || keys::parse_bundle_key(key).is_some()
+        }));
     }
     // An id that goes too soon can let its statement apply twice, so two clocks must agree.
     let now_ms = now.min(bucket.store_time()).timestamp_millis();

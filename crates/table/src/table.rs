@@ -11,7 +11,7 @@ use bytes::Bytes;
 use uuid::Uuid;
 
 use crate::commit::abandoned::Abandoned;
-use crate::commit::{Decision, HeadHint, OwnWriteQueue, Writer};
+use crate::commit::{BundleReader, BundleSender, Decision, HeadHint, OwnWriteQueue, Writer};
 use crate::data_file;
 use crate::delta::actions::Add;
 use crate::ledger::acknowledged::Acknowledgements;
@@ -42,6 +42,8 @@ pub(crate) struct Common {
     pub(crate) memory: OnceLock<Arc<Memory>>,
     pub(crate) abandoned: Abandoned,
     pub(crate) acknowledgements: Acknowledgements,
+    pub(crate) bundle_sender: BundleSender,
+    pub(crate) bundle_reader: BundleReader,
     key_ranges: OnceLock<RangeCache>,
     /// The last version of each table that this node has won, until somebody takes the news.
     pub(crate) wins: Watched<BTreeMap<TableName, Version>>,

@@ -106,6 +106,7 @@ pub(crate) const KINDS: &[Kind] = &[
     kind("repairs/<t>/<n>/", "repairs/t/00000000000000000001/report", Planted("{}"), CostsOnlyTime),
     kind("board/SLOT", "board/*", All, IsWorkedRound),
     kind("hints/_swarm/board", "hints/_swarm/board", Planted("1"), CostsOnlyTime),
+    kind("hints/_swarm/bundles/<node>-<random>", "hints/_swarm/bundles/00000000000000aa-00000000000000aa", Planted("parts"), CostsOnlyTime),
     kind("hints/_swarm/silent-<i>", "hints/_swarm/silent-0", Planted("{}"), CostsOnlyTime),
     kind("hints/_swarm/unsettled/<hash>", "hints/_swarm/unsettled/aa", Planted("{}"), CostsOnlyTime),
     kind("hints/_swarm/laggards", "hints/_swarm/laggards", Planted("{}"), CostsOnlyTime),

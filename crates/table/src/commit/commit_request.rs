@@ -59,6 +59,8 @@ pub(crate) enum CommitRequest {
 pub(crate) struct Outlook {
     /// When it is [due](super::cadence), in the time that nodes agree on.
     pub(crate) due_ms: Option<i64>,
+    /// Whether it will come in a [bundle](super::bundle). If it does not, its writer rings.
+    pub(crate) is_bundled: bool,
 }
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]

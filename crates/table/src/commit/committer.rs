@@ -301,7 +301,7 @@ impl Committer<'_> {
         self.overlaps.begin(&after, std::mem::take(&mut self.overlapping));
         // The search widens to everybody's write queues only after a win. Until then this node may
         // be one of several that took over together.
-        self.queue_poller.widen();
+        self.queue_poller.widen(&common.bundle_reader);
         self.context.won(Won { entry, before, after });
         Ok(!self.state.is_fenced(lease.node()))
     }

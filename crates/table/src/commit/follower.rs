@@ -10,6 +10,7 @@ use apiary_swarm::{Hold, LeaseLost, NodeId};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, OwnedSemaphorePermit, oneshot};
 
+use super::bundle::sender::Bundle;
 use super::commit_request::CommitRequest;
 use super::draft::QueuedRequest;
 use super::forecast::Forecast;
@@ -62,8 +63,10 @@ pub(crate) struct Outstanding {
     pub(crate) waiters: Vec<Waiter>,
     pub(crate) polling_rate: PollingRate,
     pub(crate) sent_at: Moment,
-    /// Only a commit request that is known to be in its slot may be committed from memory.
+    /// Only a commit request that is known to be in the bucket may be committed from memory.
     pub(crate) has_landed: bool,
+    /// The bundle in which it has landed, if any, and a channel that closes when it is answered.
+    pub(crate) bundled: Option<(Arc<Bundle>, oneshot::Sender<()>)>,
     pub(crate) table_when_sent: Option<Option<Arc<Definition>>>,
     /// The first commit request of a write queue has a pin, which keeps the watermark from passing
     /// its base version.
@@ -358,12 +361,14 @@ impl Follower<'_> {
         let Context { ledger, lease, unanswered, .. } = self.context;
         let oldest = (unanswered.commit_requests.lock().front())
             .filter(|oldest| oldest.has_landed)
-            .map(|oldest| (oldest.slot, oldest.polling_rate));
-        let Some((slot, polling_rate)) = oldest else { return Ok(RETRY) };
+            .map(|oldest| {
+                (oldest.slot, oldest.polling_rate, oldest.bundled.as_ref().map(|it| it.0.place))
+            });
+        let Some((slot, polling_rate, place)) = oldest else { return Ok(RETRY) };
         self.takeover_timer.take_if(|(waited_for, _)| *waited_for != slot);
-        let (_, takeover_timer) = self
-            .takeover_timer
-            .get_or_insert_with(|| (slot, TakeoverTimer::new(ledger.bucket.clone(), polling_rate)));
+        let (_, takeover_timer) = self.takeover_timer.get_or_insert_with(|| {
+            (slot, TakeoverTimer::new(ledger.bucket.clone(), polling_rate).at_place(place))
+        });
         let pause = takeover_timer.poll_interval();
         match takeover_timer.advise(lease.node(), &self.head_hint) {
             Advice::Wait => {}

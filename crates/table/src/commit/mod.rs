@@ -23,6 +23,8 @@
 //! A request with [keys](crate::upsert) may have to wait while the committer [fetches ranges](range_fetcher) or
 //! [resolves its overlaps](overlaps). Other write queues go on meanwhile.
 //!
+//! Commit requests that a node sends to several tables together can travel in one [bundle].
+//!
 //! A transaction on several tables is a [joint] commit, of which each ledger has a part.
 //!
 //! A commit request that is damaged or [cannot be applied](flaws) is refused by itself, and its writer sends
@@ -35,6 +37,7 @@
 //! at the same time are committed in no particular order.
 
 pub(crate) mod abandoned;
+mod bundle;
 mod cadence;
 mod column_change;
 pub(crate) mod commit_request;
@@ -54,6 +57,7 @@ mod model;
 mod overlaps;
 mod polling_rate;
 mod post_commit_work;
+mod posting;
 mod precedence;
 mod queue_poller;
 mod range_fetcher;
@@ -63,6 +67,8 @@ pub(crate) mod wake_hints;
 pub(crate) mod withheld;
 mod writer;
 
+pub(crate) use bundle::reader::BundleReader;
+pub(crate) use bundle::sender::BundleSender;
 pub(crate) use fence::fence;
 pub(crate) use follower::Decision;
 pub(crate) use head_hint::HeadHint;

@@ -11,10 +11,11 @@
 //!   listings are few.
 //! - **SnapshotCheck.** A listing that lacks a commit request which we have already read is stale. For a while
 //!   after that, and whenever there are too few write queues for a LIST to pay, every write queue is probed.
+//! - **[Bundles](super::bundle)** bring the commit requests of write queues that have said so, and those are not probed.
 //! - **[Wake-up hints](super::wake_hints)** wake write queues that nobody is watching.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use apiary_bucket::{Bucket, Moment, Slot, Task};
@@ -25,8 +26,9 @@ use futures::stream::FuturesOrdered;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, mpsc};
 
+use super::bundle::reader::{BundleReader, Recipient, Subscription};
 use super::cadence;
-use super::commit_request::CommitRequest;
+use super::commit_request::{CommitRequest, Outlook};
 use super::draft::QueuedRequest;
 use super::polling_rate::{self, BUSY_GAP, FEW_WRITE_QUEUES, REST_AFTER, is_near};
 use super::post_commit_work::KEPT_FOR;
@@ -53,6 +55,7 @@ pub(crate) struct QueuePoller {
     shared: Arc<Shared>,
     write_queues: Arc<WriteQueues>,
     searches: Mutex<Vec<Task<()>>>,
+    subscription: OnceLock<Arc<Subscription>>,
 }
 
 struct Shared {
@@ -66,6 +69,7 @@ struct Shared {
 /// A commit request on its way to the committer, and its place in the queue.
 pub(crate) type Queued = (QueuedRequest, OwnedSemaphorePermit);
 
+#[derive(Clone)]
 enum Probed {
     Read(Bytes),
     HandedOver(Arc<CommitRequest>),
@@ -102,8 +106,10 @@ struct Clues {
     next: Slot,
     /// One past the last slot known to have been filled.
     filled_below: Slot,
-    /// Commit requests that this node wrote itself, and need not read back.
-    handed_over: BTreeMap<Slot, Arc<CommitRequest>>,
+    /// Commit requests that this node wrote itself or found in a bundle, and need not read.
+    handed_over: BTreeMap<Slot, Probed>,
+    /// Whether its writer means to send the next in a bundle.
+    is_bundled: bool,
     rhythm: Option<Rhythm>,
     /// When its writer means to send the next.
     due: Option<Moment>,
@@ -123,6 +129,8 @@ struct Rhythm {
 #[derive(Debug, Default)]
 pub(crate) struct Traffic {
     pub(crate) awake: usize,
+    /// How many of those are written in bundles.
+    bundled: usize,
     /// How many of those have said when their next commit request is due, and are not late with it.
     punctual: usize,
     /// Whether the clients of any write as fast as they are answered.
@@ -146,22 +154,24 @@ impl QueuePoller {
             watched: Mutex::default(),
             list_now: Notify::new(),
         });
-        (QueuePoller { shared, write_queues, searches: Mutex::default() }, receiver)
+        (
+            QueuePoller {
+                shared,
+                write_queues,
+                searches: Mutex::default(),
+                subscription: OnceLock::new(),
+            },
+            receiver,
+        )
     }
 
     /// Passes on a commit request that this node has put in a write queue: its own, or a fence.
     pub(crate) fn hand_over(&self, QueuedRequest { node, slot, commit_request }: QueuedRequest) {
-        self.write_queues.tell(node, |clues, _| {
-            if slot >= clues.next {
-                clues.filled_below = clues.filled_below.max(slot.next());
-                clues.handed_over.insert(slot, commit_request);
-            }
-            slot >= clues.next
-        });
+        self.write_queues.hand_over(node, slot, Probed::HandedOver(commit_request));
     }
 
     /// Starts looking for everybody's commit requests, beginning with the write queues that were used of late.
-    pub(crate) fn widen(&self) {
+    pub(crate) fn widen(&self, bundles: &BundleReader) {
         let mut searches = self.searches.lock();
         if !searches.is_empty() {
             return;
@@ -180,6 +190,8 @@ impl QueuePoller {
                 true
             });
         }
+        let (table, recipient) = (self.shared.table.clone(), Arc::downgrade(&self.write_queues));
+        self.subscription.get_or_init(|| bundles.subscribe(bucket, table, recipient));
         searches.push(bucket.spawn(self.write_queues.clone().listen()));
         searches.push(bucket.spawn(self.write_queues.clone().list()));
     }
@@ -199,7 +211,28 @@ impl QueuePoller {
     }
 }
 
+impl Recipient for WriteQueues {
+    fn expects_bundles(&self) -> bool {
+        let Traffic { awake, bundled, .. } = self.traffic();
+        bundled > 0 && awake > 1
+    }
+
+    fn receive(&self, node: NodeId, slot: Slot, commit_request: Bytes) {
+        self.hand_over(node, slot, Probed::Read(commit_request));
+    }
+}
+
 impl WriteQueues {
+    fn hand_over(&self, node: NodeId, slot: Slot, commit_request: Probed) {
+        self.tell(node, |clues, _| {
+            if slot >= clues.next {
+                clues.filled_below = clues.filled_below.max(slot.next());
+                clues.handed_over.insert(slot, commit_request);
+            }
+            slot >= clues.next
+        });
+    }
+
     /// Updates what is known of `node`'s write queue, and has it probed at once if `update` says so.
     fn tell(&self, node: NodeId, update: impl FnOnce(&mut Clues, Moment) -> bool) {
         if self.start.is_fenced(node) {
@@ -226,7 +259,8 @@ impl WriteQueues {
             let Some(rhythm) = clues.rhythm.filter(|_| clues.is_awake(now)) else { continue };
             let gap = rhythm.gap.unwrap_or(USUAL_GAP).max(now - rhythm.last).max(BUSY_GAP);
             traffic.awake += 1;
-            traffic.punctual += usize::from(clues.awaited(now).is_some());
+            traffic.bundled += usize::from(clues.is_bundled);
+            traffic.punctual += usize::from(!clues.is_bundled && clues.awaited(now).is_some());
             traffic.is_any_busy |= rhythm.is_busy(now);
             traffic.commit_requests_per_second += gap.as_secs_f64().recip();
         }
@@ -241,7 +275,8 @@ impl WriteQueues {
             if rung.is_empty() {
                 // A listing that is relied on finds a new write queue too, and as soon as it finds any other.
                 let is_listed = self.shared.listing.lock().relied_on && is_near(bucket);
-                let pause = if is_listed {
+                let Traffic { awake, bundled, .. } = self.traffic();
+                let pause = if is_listed || bundled * 2 > awake.max(FEW_WRITE_QUEUES) {
                     polling_rate::list_every(bucket)
                 } else {
                     probe_interval(bucket) / 2
@@ -278,7 +313,8 @@ impl WriteQueues {
                     listing.await.and(Err(Error::Unconfirmed))
                 }
             };
-            let Traffic { awake, punctual, .. } = self.traffic();
+            let Traffic { awake, bundled, punctual, .. } = self.traffic();
+            let awake = awake - bundled;
             let pays = awake > FEW_WRITE_QUEUES;
             let is_for_strays = pays && punctual * 4 > awake * 3 && !is_near(&self.shared.bucket);
             self.rely_on_listing(pays && matches!(listed, Ok(Some(_))));
@@ -381,11 +417,7 @@ impl Shared {
             )),
             Probed::HandedOver(commit_request) => commit_request,
         };
-        write_queue.clues.lock().due = commit_request.outlook().due_ms.and_then(|due_ms| {
-            let wait_ms =
-                u64::try_from(due_ms.saturating_sub(self.bucket.agreed_time_ms())).ok()?;
-            Some(self.bucket.env().now() + Duration::from_millis(wait_ms).min(REST_AFTER))
-        });
+        write_queue.clues.lock().expect(commit_request.outlook(), &self.bucket);
         let is_fence = *commit_request == CommitRequest::Fence;
         let queued = (
             QueuedRequest { node, slot, commit_request },
@@ -410,9 +442,9 @@ impl Shared {
                 if clues.handed_over.is_empty() { most } else { clues.filled_below.0 - next.0 };
             (next, count.min(MOST_READ_AHEAD), clues.handed_over.clone())
         };
-        let read = |slot: Slot, commit_request: Option<Arc<CommitRequest>>| async move {
+        let read = |slot: Slot, commit_request: Option<Probed>| async move {
             if let Some(commit_request) = commit_request {
-                return Some((slot, Probed::HandedOver(commit_request)));
+                return Some((slot, commit_request));
             }
             let key = self.table.commit_request_key(node, slot);
             let mut object = self.bucket.get(&key).await.ok()??;
@@ -452,7 +484,7 @@ impl Shared {
         if clues.rung.is_some_and(|rung| now - rung < keen_for) {
             return Some(keen);
         }
-        let rhythm = clues.rhythm.filter(|_| clues.is_awake(now))?;
+        let rhythm = clues.rhythm.filter(|_| clues.is_awake(now) && !clues.is_bundled)?;
         let is_listed = self.listing.lock().relied_on;
         let routine = env.jitter(match is_listed {
             true => SPOT_CHECK_EVERY,
@@ -479,6 +511,13 @@ impl Rhythm {
 }
 
 impl Clues {
+    fn expect(&mut self, Outlook { due_ms, is_bundled }: Outlook, bucket: &Bucket) {
+        let wait_ms =
+            due_ms.and_then(|it| it.saturating_sub(bucket.agreed_time_ms()).try_into().ok());
+        self.due = wait_ms.map(|it| bucket.env().now() + Duration::from_millis(it).min(REST_AFTER));
+        self.is_bundled = is_bundled;
+    }
+
     /// When the next commit request is due, unless it is too late to have come from a timer.
     fn awaited(&self, now: Moment) -> Option<Moment> {
         self.due.filter(|&due| now < due + cadence::LATEST * 2)

@@ -75,6 +75,11 @@ impl TakeoverTimer {
         }
     }
 
+    /// The same with this `place` in line, if one has been drawn already.
+    pub(crate) fn at_place(self, place: Option<f64>) -> TakeoverTimer {
+        TakeoverTimer { place, ..self }
+    }
+
     /// What `this_node` should do, having just found that the ledger ends at `head_hint`.
     pub(crate) fn advise(&mut self, this_node: NodeId, head_hint: &HeadHint) -> Advice {
         let env = self.bucket.env();

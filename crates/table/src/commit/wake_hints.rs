@@ -25,10 +25,14 @@ struct WakeHint {
     /// Makes this hint differ from the last one for the same write queue, so that the committer
     /// sees a change.
     nonce: u64,
+    #[serde(default)]
+    is_routine: bool,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(crate) enum WakeHints {
+    /// From a write queue that is left alone because it is written in bundles. It is no sign that others have rung.
+    Routine,
     Main,
     MainAndSide,
 }
@@ -41,15 +45,15 @@ pub(crate) async fn wake(
     write_queue: NodeId,
     hints: WakeHints,
 ) {
-    let nonce = bucket.env().random_u64();
+    let (nonce, is_routine) = (bucket.env().random_u64(), hints == WakeHints::Routine);
     let strike = |wake_hint| async move {
         bucket
-            .put_hint(&table.wake_hint_key(wake_hint), &WakeHint { write_queue, nonce })
+            .put_hint(&table.wake_hint_key(wake_hint), &WakeHint { write_queue, nonce, is_routine })
             .await
             .ok();
     };
     match hints {
-        WakeHints::Main => strike(MAIN_WAKE_HINT).await,
+        WakeHints::Routine | WakeHints::Main => strike(MAIN_WAKE_HINT).await,
         WakeHints::MainAndSide => {
             join(strike(1 + nonce % SIDE_WAKE_HINTS), strike(MAIN_WAKE_HINT)).await;
         }
@@ -79,8 +83,11 @@ impl Listener {
         self.listen(MAIN_WAKE_HINT..=MAIN_WAKE_HINT).await
     }
 
-    /// The write queues that have rung side wake-up hints since we last listened.
+    /// The write queues that have rung side wake-up hints since we last listened, unless the main one gives no cause to look.
     pub(crate) async fn side_wake_hints(&mut self) -> Vec<NodeId> {
+        if self.heard[MAIN_WAKE_HINT as usize].is_some_and(|ring| ring.is_routine) {
+            return Vec::new();
+        }
         self.listen(1..=SIDE_WAKE_HINTS).await
     }
 

@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use apiary_bucket::{Claim, Moment, Slot, Task, Watched};
+use apiary_bucket::{Moment, Slot, Task, Watched};
 use apiary_swarm::{Hold, Holding, Lease, LeaseLost, NodeId, Urgency};
 use parking_lot::Mutex;
 use tokio::sync::{OnceCell, Semaphore, mpsc, oneshot};
@@ -18,6 +18,7 @@ use super::follower::{self, Decision, Outstanding, Unanswered, Waiter};
 use super::head_hint::HeadHint;
 use super::polling_rate::PollingRate;
 use super::post_commit_work::{self, Won};
+use super::posting::Posting;
 use super::wake_hints::{self, WakeHints};
 use super::{HOLDING_KIND, committer};
 use crate::collect::pin;
@@ -311,7 +312,7 @@ impl Context {
     async fn post_all(&self, mut queue: mpsc::UnboundedReceiver<(Request, Waiter)>) -> Result<()> {
         let bucket = &self.ledger.bucket;
         let (mut slot, mut base_version) = *self.write_queue.next.lock();
-        let mut last_posted: Option<Moment> = None;
+        let (mut last_posted, mut is_next_bundled) = (None::<Moment>, false);
         let (mut backlog, mut cadence) = (std::collections::VecDeque::new(), Cadence::default());
         loop {
             if backlog.is_empty() {
@@ -344,14 +345,47 @@ impl Context {
                 cadence.note(now);
             }
             let due = cadence.next_due().filter(|&due| due > now);
-            let due_ms = due.map(|due| bucket.agreed_time_ms() + (due - now).as_millis() as i64);
+            let has_company = self.common.bundle_sender.note(&self.ledger.table, now, due);
+            let outlook = Outlook {
+                due_ms: due.map(|due| bucket.agreed_time_ms() + (due - now).as_millis() as i64),
+                is_bundled: has_company,
+            };
+            let was_foretold = std::mem::replace(&mut is_next_bundled, has_company);
+            let may_bundle = was_foretold
+                && has_company
+                && backlog.is_empty()
+                && taken
+                    .iter()
+                    .all(|(request, _)| request.is_append() && request.part_of.is_none());
             let (requests, waiters) = taken.into_iter().unzip();
             let commit_request =
-                CommitRequest::Requests { base_version, requests, outlook: Outlook { due_ms } };
+                Arc::new(CommitRequest::Requests { base_version, requests, outlook });
+            let posting = Posting::new(self, slot, commit_request.clone());
             // The slot is advanced first, because the ledger may answer the commit request, and
             // this writer be retired, before the reply to the PUT arrives.
             *self.write_queue.next.lock() = (slot.next(), base_version);
-            self.post(slot, Arc::new(commit_request), waiters, polling_rate, pin).await?;
+            self.unanswered.commit_requests.lock().push_back(Outstanding {
+                slot,
+                commit_request,
+                waiters,
+                polling_rate,
+                sent_at: now,
+                has_landed: false,
+                bundled: None,
+                table_when_sent: None,
+                _pin: pin,
+            });
+            self.unanswered.news.notify_one();
+            // A later commit request must not wait behind a slot that may stay empty.
+            let another = async { backlog.extend(queue.recv().await) };
+            if !(may_bundle && posting.is_answered_from_a_bundle_before(another).await) {
+                match polling_rate {
+                    PollingRate::Rested => self.wake(self.lease.node(), WakeHints::Main),
+                    _ if was_foretold => self.wake(self.lease.node(), WakeHints::Routine),
+                    _ => {}
+                }
+                posting.fill_slot().await?;
+            }
             slot = slot.next();
             // Pausing lets requests that come close together share a commit request, so that the
             // committer can keep up.
@@ -359,51 +393,6 @@ impl Context {
                 bucket.env().sleep_until(now + bucket.round_trip() * 3 / 2).await;
             }
         }
-    }
-
-    async fn post(
-        &self,
-        slot: Slot,
-        commit_request: Arc<CommitRequest>,
-        waiters: Vec<Waiter>,
-        polling_rate: PollingRate,
-        pin: Option<Hold>,
-    ) -> Result<()> {
-        let (bucket, node) = (&self.ledger.bucket, self.lease.node());
-        let key = self.ledger.table.commit_request_key(node, slot);
-        let bytes =
-            commit_request.encode(&key).expect("requests that passed their checks can be encoded");
-        self.unanswered.commit_requests.lock().push_back(Outstanding {
-            slot,
-            commit_request: commit_request.clone(),
-            waiters,
-            polling_rate,
-            sent_at: bucket.env().now(),
-            has_landed: false,
-            table_when_sent: None,
-            _pin: pin,
-        });
-        self.unanswered.news.notify_one();
-        if polling_rate == PollingRate::Rested {
-            self.wake(node, WakeHints::Main);
-        }
-
-        // The PUT is retried until its outcome is known. The committer reads slots in order, so a
-        // slot that was left empty would hide every later commit request.
-        loop {
-            match bucket.claim(&key, bytes.clone()).await {
-                Ok(Claim::Won) => break,
-                Ok(Claim::Lost(_)) => return Err(LeaseLost(node).into()),
-                Err(error) => tracing::warn!(%key, %error, "cannot post a commit request"),
-            }
-            bucket.env().sleep(bucket.env().jitter(RETRY)).await;
-        }
-        if let Some(posted) = self.unanswered.commit_requests.lock().back_mut() {
-            posted.has_landed = true;
-        }
-        self.hand_over(QueuedRequest { node, slot, commit_request });
-        self.unanswered.news.notify_one();
-        Ok(())
     }
 
     fn wake(&self, write_queue: NodeId, hints: WakeHints) {

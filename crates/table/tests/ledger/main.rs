@@ -5,6 +5,7 @@ mod alerts;
 mod backup;
 mod backup_ids;
 mod backup_tables;
+mod bundles;
 mod catching_up;
 mod check;
 mod collection;

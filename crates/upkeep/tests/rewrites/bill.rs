@@ -1,6 +1,6 @@
 //! The month's bill and the waits of writes, on a swarm that has settled. `--nocapture` prints the figures.
 //!
-//! `APIARY_TEST_FARM=boards=700,writers=300,flush=5,tables=1` changes the farm of the last test. The other settings are
+//! `APIARY_TEST_FARM=boards=700,writers=300,flush=5,tables=1` changes the farm of the first test. The other settings are
 //! `median` (of a request, in ms), `seconds` and `seed`.
 #![allow(clippy::unwrap_used, reason = "helpers of tests")]
 
@@ -165,4 +165,10 @@ async fn a_table_with_forty_gateways_is_cheap_and_its_writes_are_quick() {
     }
     let month = farm.month().await;
     assert!(month.dollars < 300.0 && month.p99 < seconds(2));
+}
+
+#[tokio::test(start_paused = true)]
+async fn ten_tables_cost_less_than_half_of_ten_times_one() {
+    let month = Farm { tables: 10, seconds: 60, ..GATEWAYS }.month().await;
+    assert!(month.dollars < 1_300.0 && month.p99 < seconds(3));
 }

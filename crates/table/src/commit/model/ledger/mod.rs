@@ -34,6 +34,7 @@ struct Ledger {
     may_fence: bool,
     may_raise_watermark: bool,
     may_trim: bool,
+    may_bundle: bool,
     /// Whether the writer reads the ledger for its commit results.
     has_follower: bool,
     has_reader: bool,
@@ -58,6 +59,8 @@ enum Flaw {
     BaseVersionReadAfterHeartbeat,
     /// A node without a write queue commits without a heartbeat first.
     CommitterSkipsHeartbeat,
+    /// A node expires once the fence is in its write queue, which a bundle can pass.
+    FencerTrustsItsFence,
 }
 
 #[derive(Debug, Clone, PartialEq, Hash)]
@@ -69,6 +72,8 @@ struct World {
     floor: Version,
     /// In the writer's write queue.
     fences_sent: BTreeSet<Slot>,
+    /// The slots whose commit requests went in bundles. They may have been filled too, or not.
+    bundled: BTreeSet<Slot>,
     /// The commit requests below this had landed before the writer's lease expired.
     landed_in_time: Slot,
     lease: Lease,
@@ -190,6 +195,7 @@ impl Model for Ledger {
             stale_writes: Vec::new(),
             floor: Version(0),
             fences_sent: BTreeSet::new(),
+            bundled: BTreeSet::new(),
             landed_in_time: first,
             lease: Lease::Open,
             writer: Writer {
@@ -285,6 +291,7 @@ const FENCES: Ledger = Ledger {
     may_fence: true,
     may_raise_watermark: true,
     may_trim: false,
+    may_bundle: false,
     has_follower: false,
     has_reader: false,
     flaw: None,
@@ -300,6 +307,18 @@ const EVERYTHING: Ledger = Ledger { may_raise_watermark: true, ..FENCES_AND_FLOO
 #[test]
 fn write_queues_fences_and_the_watermark_keep_their_promises() {
     assert_sound(FENCES);
+}
+
+#[test]
+fn a_commit_request_that_comes_in_a_bundle_counts_once_and_never_after_its_node_has_expired() {
+    assert_sound(Ledger { may_bundle: true, ..FENCES });
+    assert_sound(Ledger {
+        may_bundle: true,
+        commit_requests: 3,
+        versions: 3,
+        may_raise_watermark: false,
+        ..FENCES
+    });
 }
 
 #[test]
@@ -348,6 +367,7 @@ fn the_checker_finds_planted_flaws() {
         (READS, Flaw::ReadingSharedLate, FRESH_READS),
         (FENCES, Flaw::BaseVersionReadAfterHeartbeat, EXPIRED_IS_SILENT),
         (FENCES, Flaw::CommitterSkipsHeartbeat, EXPIRED_IS_SILENT),
+        (Ledger { may_bundle: true, ..FENCES }, Flaw::FencerTrustsItsFence, EXPIRED_IS_SILENT),
     ] {
         assert_breaks(Ledger { flaw: Some(flaw), ..model }, property);
     }

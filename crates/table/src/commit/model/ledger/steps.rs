@@ -20,12 +20,13 @@ use crate::{TableName, Version};
 
 #[derive(Debug, Clone, PartialEq)]
 pub(super) enum Action {
-    // `Context::open_write_queue` and `Context::post`.
+    // `Context::open_write_queue` and `Posting`.
     ReadBaseVersion,
     Heartbeat,
     Post {
         wins: bool,
     },
+    Bundle,
     // `Follower`.
     SkipToHint(Version),
     Follow(Replica),
@@ -121,7 +122,7 @@ impl World {
     fn claim(&self, slot: Slot, content: Content) -> Vec<bool> {
         match self.ever_in(slot).any(|other| other != content) {
             false => vec![true],
-            true if self.was_given_up(slot) => vec![true, false],
+            true if self.was_given_up(slot) || self.bundled.contains(&slot) => vec![true, false],
             true => vec![false],
         }
     }
@@ -197,6 +198,9 @@ impl Ledger {
             _ if writer.sent.0 < self.commit_requests => {
                 let outcomes = world.claim(writer.sent, Content::CommitRequest).into_iter();
                 actions.extend(outcomes.map(|wins| Action::Post { wins }));
+                actions.extend(
+                    (self.may_bundle && writer.sent > Slot::FIRST).then_some(Action::Bundle),
+                );
             }
             _ => {}
         }
@@ -244,7 +248,8 @@ impl Ledger {
             Action::Heartbeat if world.lease == Lease::Open => world.writer.has_heartbeat = true,
             Action::Heartbeat => world.stop_writer(),
             Action::Post { wins: false } => world.stop_writer(),
-            Action::Post { wins: true } => {
+            Action::Post { wins: true } | Action::Bundle => {
+                world.bundled.extend((action == Action::Bundle).then_some(world.writer.sent));
                 world.writer.sent = world.writer.sent.next();
                 if world.lease != Lease::Expired {
                     world.landed_in_time = world.writer.sent;
@@ -282,7 +287,12 @@ impl Ledger {
             Action::FencerReadsLedger => {
                 world.fencing_at = Some(world.head().write_queue(writer_node()))
             }
-            Action::PlaceFence { wins: true } => world.fences_sent.extend(world.fencing_at.take()),
+            Action::PlaceFence { wins: true } => {
+                world.fences_sent.extend(world.fencing_at.take());
+                if self.flaw == Some(Flaw::FencerTrustsItsFence) {
+                    world.lease = Lease::Expired;
+                }
+            }
             Action::PlaceFence { wins: false } => {
                 world.fencing_at = world.fencing_at.map(Slot::next)
             }
