@@ -10,6 +10,7 @@ use apiary_swarm::{Hold, LeaseLost, NodeId};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, OwnedSemaphorePermit, oneshot};
 
+use super::bundle::SLOWEST_LISTING;
 use super::bundle::sender::Bundle;
 use super::commit_request::CommitRequest;
 use super::draft::QueuedRequest;
@@ -258,14 +259,21 @@ impl Follower<'_> {
             self.head_hint.has_many_write_queues() && it.polling_rate == PollingRate::Steady
         })?;
         let after = |round_trips| commit_request.sent_at + bucket.round_trip() * round_trips;
-        let late = after(5).max(commit_request.sent_at + LATE_AFTER);
+        // A bundle first waits to be listed.
+        let is_bundled = commit_request.bundled.is_some();
+        let listed_within = if is_bundled { SLOWEST_LISTING } else { Duration::ZERO };
+        let late = after(5).max(commit_request.sent_at + LATE_AFTER) + listed_within;
         Some(match is_near(bucket) {
             true => Due {
                 earliest_head_hint: after(5),
                 latest: Some(after(5) + list_every(bucket)),
                 late,
             },
-            false => Due { earliest_head_hint: after(3), latest: None, late },
+            false => Due {
+                earliest_head_hint: after(if is_bundled { 6 } else { 3 }),
+                latest: None,
+                late,
+            },
         })
     }
 

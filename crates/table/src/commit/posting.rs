@@ -16,6 +16,16 @@ use crate::Result;
 
 const RETRY: Duration = Duration::from_millis(500);
 
+/// What became of a commit request that was to go in a bundle.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(super) enum Fate {
+    Answered,
+    /// It had all the time that it should need.
+    Unanswered,
+    /// It did not fit or did not land, or its writer could not wait.
+    GivenUp,
+}
+
 /// A commit request that is among the writer's unanswered ones.
 pub(super) struct Posting<'a> {
     context: &'a Context,
@@ -37,26 +47,34 @@ impl<'a> Posting<'a> {
         Posting { context, queued: QueuedRequest { node, slot, commit_request }, key, bytes }
     }
 
-    /// Sends it in a bundle, and says whether the ledger has answered it in time, and before the `interruption`.
-    pub(super) async fn is_answered_from_a_bundle_before(&self, interruption: impl Future) -> bool {
+    /// Sends it in a bundle, and waits for the ledger's answer until the `interruption`.
+    pub(super) async fn send_in_a_bundle(&self, interruption: impl Future) -> Fate {
         let Context { ledger, common, .. } = self.context;
         let (sender, env) = (&common.bundle_sender, ledger.bucket.env());
         let place = (&ledger.table, self.queued.node, self.queued.slot);
-        let Some(bundle) = sender.send(&ledger.bucket, place, &self.bytes).await else {
-            return false;
+        let Some(bundle) =
+            sender.send(&ledger.bucket, place, &self.bytes, self.context.is_committer()).await
+        else {
+            return Fate::GivenUp;
         };
         let (patience, (until_answered, answered)) = (bundle.patience(), oneshot::channel());
+        let belongs_here = bundle.belongs_here(&ledger.table);
         self.note_landed(|outstanding| outstanding.bundled = Some((bundle, until_answered)));
+        if belongs_here {
+            self.context.unseat_committer();
+        }
         tokio::select! {
             biased;
             _ = answered => {
                 sender.note_answered(env.now());
-                return true;
+                Fate::Answered
             }
-            _ = interruption => {}
-            () = env.sleep(patience) => sender.note_unanswered(env.now()),
+            _ = interruption => Fate::GivenUp,
+            () = env.sleep(patience) => {
+                sender.note_unanswered(env.now());
+                Fate::Unanswered
+            }
         }
-        false
     }
 
     /// The PUT is retried until its outcome is known. The committer reads slots in order, so a

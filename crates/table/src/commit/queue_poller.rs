@@ -26,6 +26,7 @@ use futures::stream::FuturesOrdered;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, mpsc};
 
+use super::bundle::SLOWEST_LISTING;
 use super::bundle::reader::{BundleReader, Recipient, Subscription};
 use super::cadence;
 use super::commit_request::{CommitRequest, Outlook};
@@ -79,6 +80,8 @@ enum Probed {
 struct Listing {
     /// Whether write queues may leave it to the listing to notice their commit requests.
     relied_on: bool,
+    /// Whether many write queues are written in bundles, and so the rest need be found no sooner than those.
+    is_mostly_bundled: bool,
     /// The commit requests that were read last, and when. A fresh listing shows those not yet deleted.
     must_show: VecDeque<((NodeId, Slot), Moment)>,
 }
@@ -276,7 +279,11 @@ impl WriteQueues {
                 // A listing that is relied on finds a new write queue too, and as soon as it finds any other.
                 let is_listed = self.shared.listing.lock().relied_on && is_near(bucket);
                 let Traffic { awake, bundled, .. } = self.traffic();
-                let pause = if is_listed || bundled * 2 > awake.max(FEW_WRITE_QUEUES) {
+                let is_mostly_bundled = bundled > FEW_WRITE_QUEUES.max(awake / 4 * 3);
+                self.shared.listing.lock().is_mostly_bundled = is_mostly_bundled;
+                let pause = if is_mostly_bundled {
+                    SLOWEST_LISTING / 2
+                } else if is_listed {
                     polling_rate::list_every(bucket)
                 } else {
                     probe_interval(bucket) / 2
@@ -485,9 +492,10 @@ impl Shared {
             return Some(keen);
         }
         let rhythm = clues.rhythm.filter(|_| clues.is_awake(now) && !clues.is_bundled)?;
-        let is_listed = self.listing.lock().relied_on;
+        let Listing { relied_on: is_listed, is_mostly_bundled, .. } = *self.listing.lock();
         let routine = env.jitter(match is_listed {
             true => SPOT_CHECK_EVERY,
+            false if is_mostly_bundled => SLOWEST_LISTING,
             false => probe_interval(&self.bucket),
         });
         Some(match clues.awaited(now) {

@@ -18,7 +18,7 @@ use super::follower::{self, Decision, Outstanding, Unanswered, Waiter};
 use super::head_hint::HeadHint;
 use super::polling_rate::PollingRate;
 use super::post_commit_work::{self, Won};
-use super::posting::Posting;
+use super::posting::{Fate, Posting};
 use super::wake_hints::{self, WakeHints};
 use super::{HOLDING_KIND, committer};
 use crate::collect::pin;
@@ -39,6 +39,7 @@ const MOST_SENDINGS: usize = 3;
 /// If the pin on a recent base version lands within this time, the version still counts as recent
 /// and need not be read again.
 const PROMPT_PIN: Duration = Duration::from_secs(1);
+const UNSEAT_AGAIN_AFTER: Duration = Duration::from_secs(5);
 const RETRY: Duration = Duration::from_millis(500);
 
 /// The handle on a writer. Dropping it stops the writer's work.
@@ -82,6 +83,8 @@ pub(crate) struct Context {
     to_committer: Mutex<Option<mpsc::UnboundedSender<QueuedRequest>>>,
     stints: mpsc::UnboundedSender<mpsc::UnboundedReceiver<QueuedRequest>>,
     wins: mpsc::UnboundedSender<Won>,
+    /// When it last unseated a committer that was at work, and how long it must wait to do so again.
+    last_unseated: Mutex<Option<(Moment, Duration)>>,
     ringing: Mutex<BTreeMap<NodeId, Task<()>>>,
     /// The damage that last kept this node from following or extending the ledger, and when that attempt began.
     damage: Watched<Option<(Moment, Error)>>,
@@ -108,6 +111,7 @@ impl Writer {
             to_committer: Mutex::default(),
             stints,
             wins,
+            last_unseated: Mutex::default(),
             ringing: Mutex::default(),
             damage: Watched::default(),
         });
@@ -378,10 +382,19 @@ impl Context {
             self.unanswered.news.notify_one();
             // A later commit request must not wait behind a slot that may stay empty.
             let another = async { backlog.extend(queue.recv().await) };
-            if !(may_bundle && posting.is_answered_from_a_bundle_before(another).await) {
+            let fate = match may_bundle {
+                true => Some(posting.send_in_a_bundle(another).await),
+                false => None,
+            };
+            if fate != Some(Fate::Answered) {
+                // Whatever makes one writer give up bundles makes the others do so too.
+                let hints = match has_company && fate != Some(Fate::Unanswered) {
+                    true => WakeHints::Routine,
+                    false => WakeHints::MainAndSide,
+                };
                 match polling_rate {
                     PollingRate::Rested => self.wake(self.lease.node(), WakeHints::Main),
-                    _ if was_foretold => self.wake(self.lease.node(), WakeHints::Routine),
+                    _ if was_foretold => self.wake(self.lease.node(), hints),
                     _ => {}
                 }
                 posting.fill_slot().await?;
@@ -429,7 +442,16 @@ impl Context {
         }
     }
 
-    /// Gives a commit request that is in its slot to the committer on this node, if there is one.
+    /// Steps in though another committer may be at work. Two nodes may both want the table, so each tries ever more seldom.
+    pub(crate) fn unseat_committer(&self) {
+        let (now, mut last) = (self.ledger.bucket.env().now(), self.last_unseated.lock());
+        if !self.is_committer() && last.is_none_or(|(at, pause)| now - at >= pause) {
+            *last = Some((now, last.map_or(UNSEAT_AGAIN_AFTER, |(_, pause)| pause * 3)));
+            self.step_in();
+        }
+    }
+
+    /// Gives a commit request that is in the bucket to the committer on this node, if there is one.
     pub(crate) fn hand_over(&self, found: QueuedRequest) {
         if let Some(committer) = &*self.to_committer.lock() {
             committer.send(found).ok();

@@ -26,7 +26,7 @@ use serde::{Deserialize, Serialize};
 use crate::TableName;
 
 /// The longest time between two listings of the bundles.
-const SLOWEST_LISTING: Duration = Duration::from_millis(900);
+pub(super) const SLOWEST_LISTING: Duration = Duration::from_millis(900);
 
 /// One commit request, as it would be stored in its slot.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]

@@ -1,7 +1,7 @@
 //! Finding bundles, for all the tables for which one node commits.
 //!
 //! The parts that one listing shows are handed out together, so each table makes one version of them. A version costs
-//! two PUTs, and so the more tables there are, the further apart are the listings.
+//! two PUTs, and so the more tables the bundles have, the further apart are the listings.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
@@ -71,6 +71,7 @@ impl BundleReader {
 
 async fn keep_reading(bucket: Bucket, recipients: Arc<Recipients>) {
     let (env, mut seen, mut served) = (bucket.env(), BTreeSet::new(), BTreeSet::new());
+    let mut table_count = 0;
     loop {
         let began = env.now();
         recipients.lock().retain(|_, recipient| recipient.strong_count() > 0);
@@ -85,14 +86,18 @@ async fn keep_reading(bucket: Bucket, recipients: Arc<Recipients>) {
         }
         served = tables;
         if !served.is_empty() {
-            for (node, Part { table, slot, commit_request }) in read_new(&bucket, &mut seen).await {
+            let parts = read_new(&bucket, &mut seen).await;
+            if !parts.is_empty() {
+                table_count = BTreeSet::from_iter(parts.iter().map(|(_, part)| &part.table)).len();
+            }
+            for (node, Part { table, slot, commit_request }) in parts {
                 if let Some(recipient) = all.get(&table).and_then(Weak::upgrade) {
                     recipient.receive(node, slot, commit_request.into());
                 }
             }
         }
         let slowest = if is_near(&bucket) { SLOWEST_LISTING_IF_NEAR } else { SLOWEST_LISTING };
-        let pause = slowest.min(list_every(&bucket) + PAUSE_PER_TABLE * served.len() as u32);
+        let pause = slowest.min(list_every(&bucket) + PAUSE_PER_TABLE * table_count as u32);
         env.sleep_until(began + pause.max(bucket.slow_poll())).await;
     }
 }
