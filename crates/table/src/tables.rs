@@ -537,6 +537,9 @@ impl Tables {
         definition.require(TableKind::Table, name)?;
         let table = self.table(name);
         let writer = table.writer().await?;
+        if writer.context().unanswered.is_backed_up(self.0.member.bucket().env().now()) {
+            return Err(Error::Overloaded(name.clone()));
+        }
         writer.context().table_seen(Some(definition.clone()));
         Ok(Append::new(table, writer, definition))
     }

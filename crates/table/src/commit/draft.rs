@@ -347,8 +347,10 @@ impl<'a> Draft<'a> {
                 table.row_key().as_ref() == Some(&check.key)
                     && check.covers_expiries_of(table)
                     && check.matched.iter().all(|path| self.is_live(path))
-                    && self.nearby.as_ref().is_some_and(|files| files.are_clear_of(check))
-                    && !self.checked.iter().any(|earlier| earlier.ranges.overlaps(&check.ranges))
+                    && self.nearby.as_ref().is_some_and(|nearby| {
+                        nearby.are_clear_of(check)
+                            && self.checked.iter().all(|earlier| nearby.are_apart(earlier, check))
+                    })
             }
             (operation, None) => table.options.primary_key.is_empty() || !operation.has_new_rows(),
         }

@@ -37,6 +37,8 @@ const PRESS_FOR: Duration = Duration::from_secs(1);
 /// A writer leaves room in each compact header for half as many commit results again as the fullest recent version
 /// had, and at least for this many. That estimate falls by a quarter for each version that it reads.
 const LEAST_EXPECTED_RESULTS: usize = 32;
+/// Commit requests that wait this long, one after another, are coming faster than the committer can take them.
+const STANDING_QUEUE: Duration = Duration::from_secs(6);
 const RETRY: Duration = Duration::from_millis(500);
 
 /// What the ledger said to a request.
@@ -65,7 +67,7 @@ pub(crate) struct Outstanding {
     pub(crate) polling_rate: PollingRate,
     pub(crate) sent_at: Moment,
     /// Only a commit request that is known to be in the bucket may be committed from memory.
-    pub(crate) has_landed: bool,
+    pub(crate) landed_at: Option<Moment>,
     /// The bundle in which it has landed, if any, and a channel that closes when it is answered.
     pub(crate) bundled: Option<(Arc<Bundle>, oneshot::Sender<()>)>,
     pub(crate) table_when_sent: Option<Option<Arc<Definition>>>,
@@ -79,6 +81,8 @@ pub(crate) struct Outstanding {
 #[derive(Debug, Default)]
 pub(crate) struct Unanswered {
     pub(crate) commit_requests: Mutex<VecDeque<Outstanding>>,
+    /// When the last was answered, if it had waited in the bucket for [long](STANDING_QUEUE).
+    answered_late_at: Mutex<Option<Moment>>,
     /// Wakes the follower.
     pub(crate) news: Notify,
 }
@@ -336,7 +340,12 @@ impl Follower<'_> {
                 commit_requests.retain(|commit_request| commit_request.slot >= commit_result.slot);
                 commit_requests.pop_front_if(|oldest| oldest.slot == commit_result.slot)
             };
-            let Some(Outstanding { waiters, table_when_sent, .. }) = answered else { continue };
+            let Some(Outstanding { waiters, table_when_sent, landed_at, .. }) = answered else {
+                continue;
+            };
+            let now = ledger.bucket.env().now();
+            *unanswered.answered_late_at.lock() =
+                landed_at.is_some_and(|at| now - at > STANDING_QUEUE).then_some(now);
             self.context.common.acknowledgements.note(&ledger.table, entry);
             let table_when_sent =
                 table_when_sent.unwrap_or_else(|| self.head_hint.definition.clone());
@@ -368,7 +377,7 @@ impl Follower<'_> {
     async fn watch_for_takeover(&mut self) -> Result<Duration> {
         let Context { ledger, lease, unanswered, .. } = self.context;
         let oldest = (unanswered.commit_requests.lock().front())
-            .filter(|oldest| oldest.has_landed)
+            .filter(|oldest| oldest.landed_at.is_some())
             .map(|oldest| {
                 (oldest.slot, oldest.polling_rate, oldest.bundled.as_ref().map(|it| it.0.place))
             });
@@ -429,6 +438,15 @@ impl Follower<'_> {
 }
 
 impl Unanswered {
+    /// Whether the committer is at work, and yet so far behind that more writes would only wait until their clients
+    /// gave up and sent them again.
+    pub(crate) fn is_backed_up(&self, now: Moment) -> bool {
+        let answered_late_at = *self.answered_late_at.lock();
+        let landed_at = self.commit_requests.lock().front().and_then(|oldest| oldest.landed_at);
+        answered_late_at.is_some_and(|at| now - at < STANDING_QUEUE)
+            && landed_at.is_some_and(|at| now - at > STANDING_QUEUE)
+    }
+
     fn oldest(&self) -> Option<Slot> {
         self.commit_requests.lock().front().map(|commit_request| commit_request.slot)
     }
@@ -464,7 +482,7 @@ impl Unanswered {
     /// The commit requests that a committer on this node can take from memory.
     pub(crate) fn landed(&self, node: NodeId) -> Vec<QueuedRequest> {
         let commit_requests = self.commit_requests.lock();
-        let landed = commit_requests.iter().filter(|commit_request| commit_request.has_landed);
+        let landed = commit_requests.iter().filter(|it| it.landed_at.is_some());
         landed
             .map(|own| QueuedRequest {
                 node,

@@ -95,7 +95,7 @@ impl<'a> Posting<'a> {
 
     fn note_landed(&self, note: impl FnOnce(&mut Outstanding)) {
         if let Some(posted) = self.context.unanswered.commit_requests.lock().back_mut() {
-            posted.has_landed = true;
+            posted.landed_at.get_or_insert(self.context.ledger.bucket.env().now());
             note(posted);
         }
         self.context.hand_over(self.queued.clone());

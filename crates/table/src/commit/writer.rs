@@ -374,7 +374,7 @@ impl Context {
                 waiters,
                 polling_rate,
                 sent_at: now,
-                has_landed: false,
+                landed_at: None,
                 bundled: None,
                 table_when_sent: None,
                 _pin: pin,

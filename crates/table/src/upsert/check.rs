@@ -1,6 +1,6 @@
 //! The rule by which the committer admits a write with keys. No I/O, no clock, no chance.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
@@ -14,6 +14,9 @@ use crate::{DataFile, Definition};
 
 /// Every committer must be able to read a commit request quickly, so a very large write describes itself roughly.
 const MOST_COMMIT_REQUEST_SPANS: usize = 1 << 17;
+
+/// Fewer are compared quickest in pairs.
+const FEW_CHECKS: usize = 3;
 
 /// What a request asks the committer to make sure of: that no row has one of its keys, except in the
 /// files that its writer has examined.
@@ -65,10 +68,17 @@ impl From<PlainRule> for OnMatch {
     }
 }
 
-/// The live files whose times overlap those of some requests, with their ranges where those are known.
+/// The live files that may have keys of some requests, with their ranges where those are known.
+///
+/// All the requests are compared with each file, and with each other, at once. Comparing them in pairs would take longer
+/// for each the more there are, and so a committer that fell behind would get slower.
 #[derive(Debug, Default)]
 pub(crate) struct Nearby {
     files: Vec<NearFile>,
+    /// Those of the same times that have none of their keys.
+    clear_files: Vec<NearFile>,
+    /// The ranges that were compared, by address, and whether they overlap none of the others.
+    compared: BTreeMap<usize, (Arc<KeyRanges>, bool)>,
 }
 
 /// A file, the times of its rows, and their ranges.
@@ -106,6 +116,10 @@ impl KeyCheck {
         KeyCheck { examined: near.map(|file| file.path().to_owned()).collect(), ..self }
     }
 
+    fn address(&self) -> usize {
+        Arc::as_ptr(&self.ranges).addr()
+    }
+
     pub(crate) fn size_bytes(&self) -> usize {
         let paths = self.examined.iter().chain(&self.matched);
         self.ranges.size_bytes() + paths.map(String::len).sum::<usize>()
@@ -138,21 +152,43 @@ impl Nearby {
         checks: impl Iterator<Item = &'a KeyCheck>,
         known: impl Fn(&DataFile, &RowKey) -> Option<Arc<KeyRanges>>,
     ) -> Nearby {
-        let Some((table, key, times)) = sought_by(state, checks) else { return Nearby::default() };
+        let checks = Vec::from_iter(checks);
+        let Some((table, key, times)) = sought_by(state, checks.iter().copied()) else {
+            return Nearby::default();
+        };
         let manifests = key.manifests_near(&times, &state.files, table);
         let files = state.files.values_among(manifests.iter().map(|it| &**it).collect());
         let files = files.map(|file| (file, key.times_of(file, table)));
         let files = files.filter(|(_, of_file)| times.overlaps(of_file));
-        Nearby {
-            files: files.map(|(file, times)| (file.clone(), times, known(file, &key))).collect(),
+        let mut files =
+            Vec::from_iter(files.map(|(file, times)| (file.clone(), times, known(file, &key))));
+        if checks.len() < FEW_CHECKS {
+            return Nearby { files, ..Nearby::default() };
         }
+        let ranges = Vec::from_iter(checks.iter().map(|check| &*check.ranges));
+        let union = KeyRanges::union(ranges.iter().copied());
+        let is_clear = |file: &mut NearFile| file.2.as_ref().is_some_and(|it| !it.overlaps(&union));
+        let clear_files = Vec::from_iter(files.extract_if(.., is_clear));
+        let compared = checks.iter().zip(KeyRanges::are_apart(&ranges));
+        let compared = compared.map(|(it, is_apart)| (it.address(), (it.ranges.clone(), is_apart)));
+        Nearby { files, clear_files, compared: compared.collect() }
+    }
+
+    /// Whether no key can be in both. They need not be among those for which the files were gathered.
+    pub(crate) fn are_apart(&self, one: &KeyCheck, other: &KeyCheck) -> bool {
+        let is_apart =
+            |check: &KeyCheck| self.compared.get(&check.address()).is_some_and(|it| it.1);
+        one.address() != other.address() && is_apart(one) && is_apart(other)
+            || !one.ranges.overlaps(&other.ranges)
     }
 
     fn unexamined<'a>(
         &'a self,
         check: &'a KeyCheck,
     ) -> impl Iterator<Item = (&'a Arc<DataFile>, Option<&'a KeyRanges>)> {
-        let files = self.files.iter().filter(|(file, times, _)| {
+        let was_compared = self.compared.contains_key(&check.address());
+        let others = if was_compared { &[] } else { &self.clear_files[..] };
+        let files = self.files.iter().chain(others).filter(|(file, times, _)| {
             check.times.overlaps(times) && !check.examined.contains(file.path())
         });
         files.map(|(file, _, ranges)| (file, ranges.as_deref()))

@@ -89,6 +89,27 @@ impl KeyRanges {
         })
     }
 
+    /// Which of `all` overlap no other, found in one pass. A few more may.
+    pub(crate) fn are_apart(all: &[&KeyRanges]) -> Vec<bool> {
+        let bits = all.iter().map(|it| it.bits).min().unwrap_or_default();
+        let spans = all.iter().enumerate().flat_map(|(owner, ranges)| {
+            let shift = ranges.bits - bits;
+            ranges.spans.iter().map(move |it| (Span { series: it.series >> shift, ..*it }, owner))
+        });
+        let (mut spans, mut are_apart) = (Vec::from_iter(spans), vec![true; all.len()]);
+        spans.sort_unstable();
+        for of_series in spans.chunk_by(|a, b| a.0.series == b.0.series) {
+            let (mut last, mut furthest) = (of_series[0].0.last, of_series[0].1);
+            for &(span, owner) in &of_series[1..] {
+                if span.first <= last {
+                    (are_apart[owner], are_apart[furthest]) = (false, false);
+                }
+                (last, furthest) = (last, furthest).max((span.last, owner));
+            }
+        }
+        are_apart
+    }
+
     pub(crate) fn union<'a>(all: impl Iterator<Item = &'a KeyRanges>) -> KeyRanges {
         let mut union = KeyRanges::default();
         all.for_each(|ranges| union.append(ranges));
@@ -366,6 +387,26 @@ mod tests {
             outcomes[usize::from(expected)] += 1;
         }
         assert!(outcomes.iter().all(|&it| it > 200), "{outcomes:?}");
+    }
+
+    #[test]
+    fn ranges_that_are_called_apart_overlap_no_other() {
+        let (mut random, mut outcomes) = (ChaCha8Rng::seed_from_u64(3), [0, 0]);
+        for _ in 0..2_000 {
+            let all = [0; 5].map(|_| {
+                let (keys, most) = (1 << random.random_range(0..5), 8 << random.random_range(0..5));
+                let key = |_| (random.random_range(0..16) << 60, random.random_range(0..100));
+                let mut ranges = KeyRanges::of(&Vec::from_iter((0..keys).map(key)));
+                ranges.shrink_to(most);
+                ranges
+            });
+            for (one, is_apart) in KeyRanges::are_apart(&all.each_ref()).into_iter().enumerate() {
+                let meets = |other| other != one && all[one].overlaps(&all[other]);
+                assert!(!is_apart || !(0..all.len()).any(meets));
+                outcomes[usize::from(is_apart)] += 1;
+            }
+        }
+        assert!(outcomes.iter().all(|&it| it > 1_000), "{outcomes:?}");
     }
 
     #[test]

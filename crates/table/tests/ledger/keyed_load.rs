@@ -42,3 +42,24 @@ async fn writes_share_versions_however_many_spans_their_keys_take() -> Result<()
     }
     Ok(())
 }
+
+/// It prints the processor time, which the simulated clock leaves out.
+#[tokio::test(start_paused = true)]
+#[ignore = "a benchmark"]
+#[expect(clippy::disallowed_methods, reason = "it measures the real time")]
+async fn the_time_to_commit_a_backlog_of_keyed_files() -> Result<()> {
+    for writers in [40, 160, 320] {
+        let (_store, nodes) = farm(Profile::rural(), writers, KEYED).await;
+        let began = std::time::Instant::now();
+        for ts in 0..3 {
+            let put = async |(writer, node): (i64, &crate::farm::Node)| {
+                let sensors = writer * 3_000..(writer + 1) * 3_000;
+                node.put(&Vec::from_iter(sensors.map(|it| row(it, ts, 1)))).await
+            };
+            try_join_all((0..).zip(&nodes).map(put)).await?;
+        }
+        assert_eq!(nodes[0].tables.snapshot(&readings()).await?.rows(), writers as u64 * 9_000);
+        println!("{writers} writers: {:.1?} a file", began.elapsed() / (3 * writers as u32));
+    }
+    Ok(())
+}

@@ -11,6 +11,7 @@ use apiary_table::{Append, Error, IdempotencyKey, Tables};
 use arrow::array::{ArrayRef, Float64Array, RecordBatch};
 use bytes::Bytes;
 use futures::future::join_all;
+use tokio::time::sleep;
 
 use crate::farm::{readings, seconds};
 
@@ -176,4 +177,37 @@ async fn the_backlog_of_a_minutes_outage_clears_within_seconds_beside_scans_and_
             .waits()
             .await;
     assert!(waits.cleared_after < seconds(15));
+}
+
+#[tokio::test(start_paused = true)]
+async fn beyond_what_the_committers_uplink_carries_writes_are_refused_and_the_rest_are_answered() {
+    const LENGTH: Duration = seconds(150);
+    let store = &SimStore::new(0, Profile::rural());
+    let env = store.env();
+    let start = async |_| {
+        let (bucket, link) = store.connect();
+        link.join(&Site::new(100.0, 4.0, Duration::from_millis(100)));
+        let member = Member::join(bucket, MemberConfig::default());
+        member.joined().await;
+        Tables::new(member)
+    };
+    let boards = &join_all((0..20).map(start)).await;
+    let noise = || {
+        let values = (0..6_000).map(|_| env.random_fraction());
+        let column = Arc::new(Float64Array::from_iter_values(values)) as ArrayRef;
+        RecordBatch::try_from_iter([("c", column)]).unwrap()
+    };
+    boards[0].create(&readings(), &noise().schema(), &Default::default(), None).await.unwrap();
+    // Twice as much as one uplink carries.
+    let write = async |number: u32| {
+        sleep(Duration::from_millis(50) * number).await;
+        let fill = |mut append: Append| async move { append.push(noise()).await.map(|()| append) };
+        boards[number as usize % boards.len()].ingest::<Error, _>(&readings(), None, fill).await
+    };
+    let outcomes = join_all((0..LENGTH.as_secs() as u32 * 20).map(write)).await;
+    let later = &outcomes[outcomes.len() / 2..];
+    let answered = later.iter().filter(|it| it.is_ok()).count();
+    let refused = later.iter().filter(|it| matches!(it, Err(Error::Overloaded(_)))).count();
+    println!("of {}, {answered} were answered and {refused} refused", later.len());
+    assert!(answered + refused == later.len() && answered > later.len() / 4 && refused > 0);
 }
