@@ -13,6 +13,7 @@ use tokio::sync::{Notify, OwnedSemaphorePermit, oneshot};
 use super::bundle::SLOWEST_LISTING;
 use super::bundle::sender::Bundle;
 use super::commit_request::CommitRequest;
+use super::congestion::Congestion;
 use super::draft::QueuedRequest;
 use super::forecast::Forecast;
 use super::head_hint::HeadHint;
@@ -37,8 +38,6 @@ const PRESS_FOR: Duration = Duration::from_secs(1);
 /// A writer leaves room in each compact header for half as many commit results again as the fullest recent version
 /// had, and at least for this many. That estimate falls by a quarter for each version that it reads.
 const LEAST_EXPECTED_RESULTS: usize = 32;
-/// Commit requests that wait this long, one after another, are coming faster than the committer can take them.
-const STANDING_QUEUE: Duration = Duration::from_secs(6);
 const RETRY: Duration = Duration::from_millis(500);
 
 /// What the ledger said to a request.
@@ -81,8 +80,7 @@ pub(crate) struct Outstanding {
 #[derive(Debug, Default)]
 pub(crate) struct Unanswered {
     pub(crate) commit_requests: Mutex<VecDeque<Outstanding>>,
-    /// When the last was answered, if it had waited in the bucket for [long](STANDING_QUEUE).
-    answered_late_at: Mutex<Option<Moment>>,
+    congestion: Mutex<Congestion>,
     /// Wakes the follower.
     pub(crate) news: Notify,
 }
@@ -343,9 +341,8 @@ impl Follower<'_> {
             let Some(Outstanding { waiters, table_when_sent, landed_at, .. }) = answered else {
                 continue;
             };
-            let now = ledger.bucket.env().now();
-            *unanswered.answered_late_at.lock() =
-                landed_at.is_some_and(|at| now - at > STANDING_QUEUE).then_some(now);
+            let wait = landed_at.map(|at| ledger.bucket.env().since(at)).unwrap_or_default();
+            unanswered.congestion.lock().note_answer(entry.version, wait);
             self.context.common.acknowledgements.note(&ledger.table, entry);
             let table_when_sent =
                 table_when_sent.unwrap_or_else(|| self.head_hint.definition.clone());
@@ -438,13 +435,10 @@ impl Follower<'_> {
 }
 
 impl Unanswered {
-    /// Whether the committer is at work, and yet so far behind that more writes would only wait until their clients
-    /// gave up and sent them again.
+    /// Whether new writes are to be [refused](super::congestion).
     pub(crate) fn is_backed_up(&self, now: Moment) -> bool {
-        let answered_late_at = *self.answered_late_at.lock();
         let landed_at = self.commit_requests.lock().front().and_then(|oldest| oldest.landed_at);
-        answered_late_at.is_some_and(|at| now - at < STANDING_QUEUE)
-            && landed_at.is_some_and(|at| now - at > STANDING_QUEUE)
+        landed_at.is_some_and(|at| self.congestion.lock().refuses_after(now - at))
     }
 
     fn oldest(&self) -> Option<Slot> {

@@ -42,6 +42,7 @@ mod cadence;
 mod column_change;
 pub(crate) mod commit_request;
 mod committer;
+mod congestion;
 mod departure;
 mod draft;
 mod envelope;
