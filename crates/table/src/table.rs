@@ -11,7 +11,7 @@ use bytes::Bytes;
 use uuid::Uuid;
 
 use crate::commit::abandoned::Abandoned;
-use crate::commit::{Decision, HeadHint, OwnWriteQueue, Writer};
+use crate::commit::{BundleReader, BundleSender, Decision, HeadHint, OwnWriteQueue, Writer};
 use crate::data_file;
 use crate::delta::actions::Add;
 use crate::ledger::acknowledged::Acknowledgements;
@@ -42,6 +42,8 @@ pub(crate) struct Common {
     pub(crate) memory: OnceLock<Arc<Memory>>,
     pub(crate) abandoned: Abandoned,
     pub(crate) acknowledgements: Acknowledgements,
+    pub(crate) bundle_sender: BundleSender,
+    pub(crate) bundle_reader: BundleReader,
     key_ranges: OnceLock<RangeCache>,
     /// The last version of each table that this node has won, until somebody takes the news.
     pub(crate) wins: Watched<BTreeMap<TableName, Version>>,
@@ -80,6 +82,8 @@ pub(crate) struct Table {
     pub(crate) lost_expiries: AtomicU64,
     /// The rows of the last snapshot that a job has referred to.
     pub(crate) rows_referred_to: AtomicU64,
+    /// When upkeep last read its ledger to the end.
+    pub(crate) followed_at: parking_lot::Mutex<Option<Moment>>,
     /// Held by the write on this node whose turn it is to replace rows.
     pub(crate) correcting: Arc<tokio::sync::Mutex<()>>,
     /// Those of this node's last write, if they are few.
@@ -116,6 +120,7 @@ impl Table {
             was_overtaken: AtomicBool::new(false),
             lost_expiries: AtomicU64::new(0),
             rows_referred_to: AtomicU64::new(0),
+            followed_at: Default::default(),
             correcting: Arc::default(),
             last_keys: Default::default(),
             member,

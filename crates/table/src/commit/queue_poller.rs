@@ -3,17 +3,19 @@
 //! Commit requests are only ever *taken* by a GET of the next slot in a write queue, so they arrive in order and
 //! none is skipped. All the rest of this module decides when such a GET is worth its price:
 //!
-//! - **Rhythm.** Boards flush on a timer, and busy clients write again as soon as they are
-//!   answered. A write queue is probed keenly around the time that its last gap predicts.
+//! - **Rhythm.** A board that flushes on a timer [says](super::cadence) when its next commit request is due, and is
+//!   probed from then on. Busy clients write again as soon as they are answered, and are probed keenly.
 //! - **Listing.** With many write queues, one LIST is cheaper than a GET for each. If the store is near
 //!   there is time to spare, and only busy write queues are probed at all: the rest come in one burst after
-//!   each listing, which makes one version of them.
+//!   each listing, which makes one version of them. If it is far and most requests come when they are due,
+//!   listings are few.
 //! - **SnapshotCheck.** A listing that lacks a commit request which we have already read is stale. For a while
 //!   after that, and whenever there are too few write queues for a LIST to pay, every write queue is probed.
+//! - **[Bundles](super::bundle)** bring the commit requests of write queues that have said so, and those are not probed.
 //! - **[Wake-up hints](super::wake_hints)** wake write queues that nobody is watching.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use apiary_bucket::{Bucket, Moment, Slot, Task};
@@ -24,7 +26,10 @@ use futures::stream::FuturesOrdered;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, mpsc};
 
-use super::commit_request::CommitRequest;
+use super::bundle::SLOWEST_LISTING;
+use super::bundle::reader::{BundleReader, Recipient, Subscription};
+use super::cadence;
+use super::commit_request::{CommitRequest, Outlook};
 use super::draft::QueuedRequest;
 use super::polling_rate::{self, BUSY_GAP, FEW_WRITE_QUEUES, REST_AFTER, is_near};
 use super::post_commit_work::KEPT_FOR;
@@ -35,6 +40,10 @@ use crate::{Error, Result, TableName};
 const DOUBT_FOR: Duration = Duration::from_secs(30);
 /// Even a trusted listing is checked now and then, or its going stale would pass unnoticed.
 const SPOT_CHECK_EVERY: Duration = Duration::from_secs(15);
+/// Between listings, while most commit requests come when they are due.
+const LIST_FOR_STRAYS_EVERY: Duration = Duration::from_secs(1);
+/// Stands for the gap of a write queue that has had only one commit request.
+const USUAL_GAP: Duration = Duration::from_secs(5);
 const MOST_READ_AHEAD: u64 = 8;
 /// How many commit requests a listing is checked against.
 const WITNESSES: usize = 32;
@@ -47,6 +56,7 @@ pub(crate) struct QueuePoller {
     shared: Arc<Shared>,
     write_queues: Arc<WriteQueues>,
     searches: Mutex<Vec<Task<()>>>,
+    subscription: OnceLock<Arc<Subscription>>,
 }
 
 struct Shared {
@@ -60,6 +70,7 @@ struct Shared {
 /// A commit request on its way to the committer, and its place in the queue.
 pub(crate) type Queued = (QueuedRequest, OwnedSemaphorePermit);
 
+#[derive(Clone)]
 enum Probed {
     Read(Bytes),
     HandedOver(Arc<CommitRequest>),
@@ -69,6 +80,8 @@ enum Probed {
 struct Listing {
     /// Whether write queues may leave it to the listing to notice their commit requests.
     relied_on: bool,
+    /// Whether many write queues are written in bundles, and so the rest need be found no sooner than those.
+    is_mostly_bundled: bool,
     /// The commit requests that were read last, and when. A fresh listing shows those not yet deleted.
     must_show: VecDeque<((NodeId, Slot), Moment)>,
 }
@@ -96,9 +109,13 @@ struct Clues {
     next: Slot,
     /// One past the last slot known to have been filled.
     filled_below: Slot,
-    /// Commit requests that this node wrote itself, and need not read back.
-    handed_over: BTreeMap<Slot, Arc<CommitRequest>>,
+    /// Commit requests that this node wrote itself or found in a bundle, and need not read.
+    handed_over: BTreeMap<Slot, Probed>,
+    /// Whether its writer means to send the next in a bundle.
+    is_bundled: bool,
     rhythm: Option<Rhythm>,
+    /// When its writer means to send the next.
+    due: Option<Moment>,
     /// When its wake-up hint rang, if no commit request has been found since.
     rung: Option<Moment>,
 }
@@ -109,6 +126,19 @@ struct Rhythm {
     last: Moment,
     /// How long after the one before.
     gap: Option<Duration>,
+}
+
+/// How the write queues have been used of late.
+#[derive(Debug, Default)]
+pub(crate) struct Traffic {
+    pub(crate) awake: usize,
+    /// How many of those are written in bundles.
+    bundled: usize,
+    /// How many of those have said when their next commit request is due, and are not late with it.
+    punctual: usize,
+    /// Whether the clients of any write as fast as they are answered.
+    pub(crate) is_any_busy: bool,
+    pub(crate) commit_requests_per_second: f64,
 }
 
 impl QueuePoller {
@@ -127,22 +157,24 @@ impl QueuePoller {
             watched: Mutex::default(),
             list_now: Notify::new(),
         });
-        (QueuePoller { shared, write_queues, searches: Mutex::default() }, receiver)
+        (
+            QueuePoller {
+                shared,
+                write_queues,
+                searches: Mutex::default(),
+                subscription: OnceLock::new(),
+            },
+            receiver,
+        )
     }
 
     /// Passes on a commit request that this node has put in a write queue: its own, or a fence.
     pub(crate) fn hand_over(&self, QueuedRequest { node, slot, commit_request }: QueuedRequest) {
-        self.write_queues.tell(node, |clues, _| {
-            if slot >= clues.next {
-                clues.filled_below = clues.filled_below.max(slot.next());
-                clues.handed_over.insert(slot, commit_request);
-            }
-            slot >= clues.next
-        });
+        self.write_queues.hand_over(node, slot, Probed::HandedOver(commit_request));
     }
 
     /// Starts looking for everybody's commit requests, beginning with the write queues that were used of late.
-    pub(crate) fn widen(&self) {
+    pub(crate) fn widen(&self, bundles: &BundleReader) {
         let mut searches = self.searches.lock();
         if !searches.is_empty() {
             return;
@@ -161,13 +193,14 @@ impl QueuePoller {
                 true
             });
         }
+        let (table, recipient) = (self.shared.table.clone(), Arc::downgrade(&self.write_queues));
+        self.subscription.get_or_init(|| bundles.subscribe(bucket, table, recipient));
         searches.push(bucket.spawn(self.write_queues.clone().listen()));
         searches.push(bucket.spawn(self.write_queues.clone().list()));
     }
 
-    /// How many write queues have been used of late.
-    pub(crate) fn write_queues_awake(&self) -> usize {
-        self.write_queues.awake()
+    pub(crate) fn traffic(&self) -> Traffic {
+        self.write_queues.traffic()
     }
 
     /// Whether some commit request is known to be in its write queue, and is still being read.
@@ -181,7 +214,28 @@ impl QueuePoller {
     }
 }
 
+impl Recipient for WriteQueues {
+    fn expects_bundles(&self) -> bool {
+        let Traffic { awake, bundled, .. } = self.traffic();
+        bundled > 0 && awake > 1
+    }
+
+    fn receive(&self, node: NodeId, slot: Slot, commit_request: Bytes) {
+        self.hand_over(node, slot, Probed::Read(commit_request));
+    }
+}
+
 impl WriteQueues {
+    fn hand_over(&self, node: NodeId, slot: Slot, commit_request: Probed) {
+        self.tell(node, |clues, _| {
+            if slot >= clues.next {
+                clues.filled_below = clues.filled_below.max(slot.next());
+                clues.handed_over.insert(slot, commit_request);
+            }
+            slot >= clues.next
+        });
+    }
+
     /// Updates what is known of `node`'s write queue, and has it probed at once if `update` says so.
     fn tell(&self, node: NodeId, update: impl FnOnce(&mut Clues, Moment) -> bool) {
         if self.start.is_fenced(node) {
@@ -201,13 +255,19 @@ impl WriteQueues {
         }
     }
 
-    fn awake(&self) -> usize {
-        let now = self.shared.bucket.env().now();
-        self.watched
-            .lock()
-            .values()
-            .filter(|(write_queue, _)| write_queue.clues.lock().is_awake(now))
-            .count()
+    fn traffic(&self) -> Traffic {
+        let (now, mut traffic) = (self.shared.bucket.env().now(), Traffic::default());
+        for (write_queue, _) in self.watched.lock().values() {
+            let clues = write_queue.clues.lock();
+            let Some(rhythm) = clues.rhythm.filter(|_| clues.is_awake(now)) else { continue };
+            let gap = rhythm.gap.unwrap_or(USUAL_GAP).max(now - rhythm.last).max(BUSY_GAP);
+            traffic.awake += 1;
+            traffic.bundled += usize::from(clues.is_bundled);
+            traffic.punctual += usize::from(!clues.is_bundled && clues.awaited(now).is_some());
+            traffic.is_any_busy |= rhythm.is_busy(now);
+            traffic.commit_requests_per_second += gap.as_secs_f64().recip();
+        }
+        traffic
     }
 
     async fn listen(self: Arc<Self>) {
@@ -218,7 +278,12 @@ impl WriteQueues {
             if rung.is_empty() {
                 // A listing that is relied on finds a new write queue too, and as soon as it finds any other.
                 let is_listed = self.shared.listing.lock().relied_on && is_near(bucket);
-                let pause = if is_listed {
+                let Traffic { awake, bundled, .. } = self.traffic();
+                let is_mostly_bundled = bundled > FEW_WRITE_QUEUES.max(awake / 4 * 3);
+                self.shared.listing.lock().is_mostly_bundled = is_mostly_bundled;
+                let pause = if is_mostly_bundled {
+                    SLOWEST_LISTING / 2
+                } else if is_listed {
                     polling_rate::list_every(bucket)
                 } else {
                     probe_interval(bucket) / 2
@@ -255,13 +320,17 @@ impl WriteQueues {
                     listing.await.and(Err(Error::Unconfirmed))
                 }
             };
-            let pays = self.awake() > FEW_WRITE_QUEUES;
+            let Traffic { awake, bundled, punctual, .. } = self.traffic();
+            let awake = awake - bundled;
+            let pays = awake > FEW_WRITE_QUEUES;
+            let is_for_strays = pays && punctual * 4 > awake * 3 && !is_near(&self.shared.bucket);
             self.rely_on_listing(pays && matches!(listed, Ok(Some(_))));
             let pause = match listed {
                 // Under heavy traffic a listing takes several pages, and probing each write queue
                 // when its next commit request is expected finds them anyway.
                 Ok(Some(commit_requests)) => {
-                    list_every.max(Duration::from_millis(commit_requests as u64 / 2))
+                    let least = if is_for_strays { LIST_FOR_STRAYS_EVERY } else { list_every };
+                    least.max(Duration::from_millis(commit_requests as u64 / 2))
                 }
                 Ok(None) => DOUBT_FOR,
                 Err(_) => list_every,
@@ -319,7 +388,7 @@ impl Shared {
             let count = commit_requests.len() as u64;
             let has_more = write_queue.clues.lock().advance(count, env.now());
             for (slot, commit_request) in commit_requests {
-                if !self.pass_on(node, slot, commit_request).await {
+                if !self.pass_on((node, &write_queue), slot, commit_request).await {
                     write_queue.clues.lock().rhythm = None;
                     return;
                 }
@@ -337,7 +406,12 @@ impl Shared {
     }
 
     /// Queues a commit request for the committer. False if the write queue is at its end.
-    async fn pass_on(&self, node: NodeId, slot: Slot, commit_request: Probed) -> bool {
+    async fn pass_on(
+        &self,
+        (node, write_queue): (NodeId, &WriteQueue),
+        slot: Slot,
+        commit_request: Probed,
+    ) -> bool {
         let bytes = match &commit_request {
             Probed::Read(encoded) => CommitRequest::decoded_bytes(encoded).min(QUEUE_BYTES),
             Probed::HandedOver(_) => 0,
@@ -350,6 +424,7 @@ impl Shared {
             )),
             Probed::HandedOver(commit_request) => commit_request,
         };
+        write_queue.clues.lock().expect(commit_request.outlook(), &self.bucket);
         let is_fence = *commit_request == CommitRequest::Fence;
         let queued = (
             QueuedRequest { node, slot, commit_request },
@@ -374,9 +449,9 @@ impl Shared {
                 if clues.handed_over.is_empty() { most } else { clues.filled_below.0 - next.0 };
             (next, count.min(MOST_READ_AHEAD), clues.handed_over.clone())
         };
-        let read = |slot: Slot, commit_request: Option<Arc<CommitRequest>>| async move {
+        let read = |slot: Slot, commit_request: Option<Probed>| async move {
             if let Some(commit_request) = commit_request {
-                return Some((slot, Probed::HandedOver(commit_request)));
+                return Some((slot, commit_request));
             }
             let key = self.table.commit_request_key(node, slot);
             let mut object = self.bucket.get(&key).await.ok()??;
@@ -416,27 +491,46 @@ impl Shared {
         if clues.rung.is_some_and(|rung| now - rung < keen_for) {
             return Some(keen);
         }
-        let Rhythm { last, gap } = clues.rhythm.filter(|_| clues.is_awake(now))?;
-        let is_listed = self.listing.lock().relied_on;
+        let rhythm = clues.rhythm.filter(|_| clues.is_awake(now) && !clues.is_bundled)?;
+        let Listing { relied_on: is_listed, is_mostly_bundled, .. } = *self.listing.lock();
         let routine = env.jitter(match is_listed {
             true => SPOT_CHECK_EVERY,
+            false if is_mostly_bundled => SLOWEST_LISTING,
             false => probe_interval(&self.bucket),
         });
-
-        let keenly = match gap {
-            Some(gap) if gap < BUSY_GAP && now - last < BUSY_GAP => (now - last).max(gap) / 4,
-            _ if is_listed && is_near(&self.bucket) => routine,
-            // The last commit request was itself found a little late.
-            Some(gap) if now - last < gap + keen_for => {
-                gap.saturating_sub(round_trip * 2 + (now - last))
+        Some(match clues.awaited(now) {
+            _ if rhythm.is_busy(now) => {
+                ((now - rhythm.last).max(rhythm.gap.unwrap_or_default()) / 4).max(keen).min(routine)
+            }
+            Some(due) if !(is_listed && is_near(&self.bucket)) => {
+                // A probe that is sent just after its commit request would overtake it half the time.
+                let until_landed = (due + round_trip / 2 - now).max(keen);
+                if is_listed { until_landed } else { until_landed.min(routine) }
             }
             _ => routine,
-        };
-        Some(keenly.max(keen).min(routine))
+        })
+    }
+}
+
+impl Rhythm {
+    fn is_busy(self, now: Moment) -> bool {
+        self.gap.is_some_and(|gap| gap < BUSY_GAP) && now - self.last < BUSY_GAP
     }
 }
 
 impl Clues {
+    fn expect(&mut self, Outlook { due_ms, is_bundled }: Outlook, bucket: &Bucket) {
+        let wait_ms =
+            due_ms.and_then(|it| it.saturating_sub(bucket.agreed_time_ms()).try_into().ok());
+        self.due = wait_ms.map(|it| bucket.env().now() + Duration::from_millis(it).min(REST_AFTER));
+        self.is_bundled = is_bundled;
+    }
+
+    /// When the next commit request is due, unless it is too late to have come from a timer.
+    fn awaited(&self, now: Moment) -> Option<Moment> {
+        self.due.filter(|&due| now < due + cadence::LATEST * 2)
+    }
+
     fn is_awake(&self, now: Moment) -> bool {
         self.rhythm.is_some_and(|rhythm| now - rhythm.last < REST_AFTER)
     }

@@ -6,17 +6,19 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use apiary_bucket::{Claim, Moment, Slot, Task, Watched};
+use apiary_bucket::{Moment, Slot, Task, Watched};
 use apiary_swarm::{Hold, Holding, Lease, LeaseLost, NodeId, Urgency};
 use parking_lot::Mutex;
 use tokio::sync::{OnceCell, Semaphore, mpsc, oneshot};
 
-use super::commit_request::{CommitRequest, Request};
+use super::cadence::Cadence;
+use super::commit_request::{CommitRequest, Outlook, Request};
 use super::draft::QueuedRequest;
 use super::follower::{self, Decision, Outstanding, Unanswered, Waiter};
 use super::head_hint::HeadHint;
 use super::polling_rate::PollingRate;
 use super::post_commit_work::{self, Won};
+use super::posting::{Fate, Posting};
 use super::wake_hints::{self, WakeHints};
 use super::{HOLDING_KIND, committer};
 use crate::collect::pin;
@@ -37,6 +39,7 @@ const MOST_SENDINGS: usize = 3;
 /// If the pin on a recent base version lands within this time, the version still counts as recent
 /// and need not be read again.
 const PROMPT_PIN: Duration = Duration::from_secs(1);
+const UNSEAT_AGAIN_AFTER: Duration = Duration::from_secs(5);
 const RETRY: Duration = Duration::from_millis(500);
 
 /// The handle on a writer. Dropping it stops the writer's work.
@@ -80,6 +83,8 @@ pub(crate) struct Context {
     to_committer: Mutex<Option<mpsc::UnboundedSender<QueuedRequest>>>,
     stints: mpsc::UnboundedSender<mpsc::UnboundedReceiver<QueuedRequest>>,
     wins: mpsc::UnboundedSender<Won>,
+    /// When it last unseated a committer that was at work, and how long it must wait to do so again.
+    last_unseated: Mutex<Option<(Moment, Duration)>>,
     ringing: Mutex<BTreeMap<NodeId, Task<()>>>,
     /// The damage that last kept this node from following or extending the ledger, and when that attempt began.
     damage: Watched<Option<(Moment, Error)>>,
@@ -106,6 +111,7 @@ impl Writer {
             to_committer: Mutex::default(),
             stints,
             wins,
+            last_unseated: Mutex::default(),
             ringing: Mutex::default(),
             damage: Watched::default(),
         });
@@ -310,8 +316,8 @@ impl Context {
     async fn post_all(&self, mut queue: mpsc::UnboundedReceiver<(Request, Waiter)>) -> Result<()> {
         let bucket = &self.ledger.bucket;
         let (mut slot, mut base_version) = *self.write_queue.next.lock();
-        let mut last_posted: Option<Moment> = None;
-        let mut backlog = std::collections::VecDeque::new();
+        let (mut last_posted, mut is_next_bundled) = (None::<Moment>, false);
+        let (mut backlog, mut cadence) = (std::collections::VecDeque::new(), Cadence::default());
         loop {
             if backlog.is_empty() {
                 backlog.push_back(queue.recv().await.ok_or(Error::Unconfirmed)?);
@@ -339,10 +345,60 @@ impl Context {
             }
             let now = bucket.env().now();
             let polling_rate = PollingRate::after(last_posted.replace(now).map(|last| now - last));
+            if taken[0].0.is_append() {
+                cadence.note(now);
+            }
+            let due = cadence.next_due().filter(|&due| due > now);
+            let has_company = self.common.bundle_sender.note(&self.ledger.table, now, due);
+            let outlook = Outlook {
+                due_ms: due.map(|due| bucket.agreed_time_ms() + (due - now).as_millis() as i64),
+                is_bundled: has_company,
+            };
+            let was_foretold = std::mem::replace(&mut is_next_bundled, has_company);
+            let may_bundle = was_foretold
+                && has_company
+                && backlog.is_empty()
+                && taken
+                    .iter()
+                    .all(|(request, _)| request.is_append() && request.part_of.is_none());
+            let (requests, waiters) = taken.into_iter().unzip();
+            let commit_request =
+                Arc::new(CommitRequest::Requests { base_version, requests, outlook });
+            let posting = Posting::new(self, slot, commit_request.clone());
             // The slot is advanced first, because the ledger may answer the commit request, and
             // this writer be retired, before the reply to the PUT arrives.
             *self.write_queue.next.lock() = (slot.next(), base_version);
-            self.post(slot, base_version, taken, polling_rate, pin).await?;
+            self.unanswered.commit_requests.lock().push_back(Outstanding {
+                slot,
+                commit_request,
+                waiters,
+                polling_rate,
+                sent_at: now,
+                landed_at: None,
+                bundled: None,
+                table_when_sent: None,
+                _pin: pin,
+            });
+            self.unanswered.news.notify_one();
+            // A later commit request must not wait behind a slot that may stay empty.
+            let another = async { backlog.extend(queue.recv().await) };
+            let fate = match may_bundle {
+                true => Some(posting.send_in_a_bundle(another).await),
+                false => None,
+            };
+            if fate != Some(Fate::Answered) {
+                // Whatever makes one writer give up bundles makes the others do so too.
+                let hints = match has_company && fate != Some(Fate::Unanswered) {
+                    true => WakeHints::Routine,
+                    false => WakeHints::MainAndSide,
+                };
+                match polling_rate {
+                    PollingRate::Rested => self.wake(self.lease.node(), WakeHints::Main),
+                    _ if was_foretold => self.wake(self.lease.node(), hints),
+                    _ => {}
+                }
+                posting.fill_slot().await?;
+            }
             slot = slot.next();
             // Pausing lets requests that come close together share a commit request, so that the
             // committer can keep up.
@@ -350,53 +406,6 @@ impl Context {
                 bucket.env().sleep_until(now + bucket.round_trip() * 3 / 2).await;
             }
         }
-    }
-
-    async fn post(
-        &self,
-        slot: Slot,
-        base_version: Version,
-        requests: Vec<(Request, Waiter)>,
-        polling_rate: PollingRate,
-        pin: Option<Hold>,
-    ) -> Result<()> {
-        let (bucket, node) = (&self.ledger.bucket, self.lease.node());
-        let (requests, waiters) = requests.into_iter().unzip();
-        let commit_request = Arc::new(CommitRequest::Requests { base_version, requests });
-        let key = self.ledger.table.commit_request_key(node, slot);
-        let bytes =
-            commit_request.encode(&key).expect("requests that passed their checks can be encoded");
-        self.unanswered.commit_requests.lock().push_back(Outstanding {
-            slot,
-            commit_request: commit_request.clone(),
-            waiters,
-            polling_rate,
-            sent_at: bucket.env().now(),
-            has_landed: false,
-            table_when_sent: None,
-            _pin: pin,
-        });
-        self.unanswered.news.notify_one();
-        if polling_rate == PollingRate::Rested {
-            self.wake(node, WakeHints::Main);
-        }
-
-        // The PUT is retried until its outcome is known. The committer reads slots in order, so a
-        // slot that was left empty would hide every later commit request.
-        loop {
-            match bucket.claim(&key, bytes.clone()).await {
-                Ok(Claim::Won) => break,
-                Ok(Claim::Lost(_)) => return Err(LeaseLost(node).into()),
-                Err(error) => tracing::warn!(%key, %error, "cannot post a commit request"),
-            }
-            bucket.env().sleep(bucket.env().jitter(RETRY)).await;
-        }
-        if let Some(posted) = self.unanswered.commit_requests.lock().back_mut() {
-            posted.has_landed = true;
-        }
-        self.hand_over(QueuedRequest { node, slot, commit_request });
-        self.unanswered.news.notify_one();
-        Ok(())
     }
 
     fn wake(&self, write_queue: NodeId, hints: WakeHints) {
@@ -433,7 +442,16 @@ impl Context {
         }
     }
 
-    /// Gives a commit request that is in its slot to the committer on this node, if there is one.
+    /// Steps in though another committer may be at work. Two nodes may both want the table, so each tries ever more seldom.
+    pub(crate) fn unseat_committer(&self) {
+        let (now, mut last) = (self.ledger.bucket.env().now(), self.last_unseated.lock());
+        if !self.is_committer() && last.is_none_or(|(at, pause)| now - at >= pause) {
+            *last = Some((now, last.map_or(UNSEAT_AGAIN_AFTER, |(_, pause)| pause * 3)));
+            self.step_in();
+        }
+    }
+
+    /// Gives a commit request that is in the bucket to the committer on this node, if there is one.
     pub(crate) fn hand_over(&self, found: QueuedRequest) {
         if let Some(committer) = &*self.to_committer.lock() {
             committer.send(found).ok();
