@@ -83,13 +83,43 @@ paths:
                       required: [id, sql, seconds]
                       properties:
                         id: {type: string}
-                        sql: {type: string, description: "Its first 1,000 characters."}
+                        sql: {type: string, description: "Its first 1,000 bytes."}
                         seconds: {type: number}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/running:
+    get:
+      operationId: listRunning
+      summary: List the statements that have run for over two seconds, on any node
+      responses:
+        "200":
+          description: The oldest comes first. running.md explains the fields.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [queries]
+                properties:
+                  queries:
+                    type: array
+                    items:
+                      type: object
+                      required: [id, token, query, seconds, progress, read_bytes, door, node, query_id]
+                      properties:
+                        id: {type: string}
+                        token: {type: [string, "null"]}
+                        query: {type: [string, "null"]}
+                        seconds: {type: number}
+                        progress: {type: [number, "null"]}
+                        read_bytes: {type: integer}
+                        door: {enum: [http, postgres, alert]}
+                        node: {type: string}
+                        query_id: {type: [string, "null"]}
         default: {$ref: "#/components/responses/Error"}
 
   /v1/queries/{id}:
     parameters:
-      - {name: id, in: path, required: true, description: Its `query_id`., schema: {type: string}, example: q1}
+      - {name: id, in: path, required: true, description: Its `query_id` or its `id` in /v1/running., schema: {type: string}, example: q1}
     get:
       operationId: getQuery
       summary: See how a query stands
@@ -624,7 +654,7 @@ components:
     ErrorCode:
       enum: [invalid_request, invalid_rows, invalid_sql, unsupported, unauthenticated, forbidden, not_found,
              method_not_allowed, not_acceptable, conflict, cancelled, too_large, unsupported_media_type,
-             query_too_large, overloaded, damaged, internal, unavailable, upload_too_slow]
+             query_too_large, over_limit, overloaded, damaged, internal, unavailable, upload_too_slow]
 
   responses:
     Query:
@@ -641,6 +671,9 @@ components:
               local: {type: boolean, description: Whether it stayed on that node.}
               state: {enum: [running, succeeded, failed, cancelled]}
               failure: {type: string}
+              seconds: {type: number}
+              progress: {type: number}
+              read_bytes: {type: integer}
               stages:
                 type: array
                 items:

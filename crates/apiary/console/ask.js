@@ -20,6 +20,7 @@ const DONE_TO_ROWS = { update: "updated", delete: "deleted", truncate: "deleted"
 const IN_DOUBT = "It may or may not have been applied. Run it again unchanged, and it will be applied only once: ";
 /** Each look at a query reads all its tasks from the store. */
 const PROGRESS_PAUSE_MS = 700;
+const CLOCK_MS = 1000;
 /** A query that takes longer is explained without being asked. */
 const SLOW_MS = 2000;
 /** The same statement is not started twice within this time, since that was a double click or tap. */
@@ -57,10 +58,10 @@ export function setUp() {
 }
 
 /** A link only fills the editor. Whoever sent it must not be able to run a statement with this user's token. */
-export async function refresh(linked, scope) {
+export async function refresh(linked) {
   const isNew = linked && linked !== followedLink;
   if (!isNew || replaceText(new URLSearchParams(linked).get("sql") ?? "")) followedLink = linked;
-  await Promise.all([listTables(), running.refresh(scope === "admin")]);
+  await Promise.all([listTables(), running.refresh()]);
 }
 
 async function listTables() {
@@ -224,9 +225,11 @@ function setState(text, isRunning = false) {
   byId("status").textContent = text;
   byId("run").disabled = isRunning;
   byId("cancel").hidden = !isRunning;
+  if (!isRunning) byId("so-far").textContent = "";
 }
 
 function clearAnswer() {
+  byId("so-far").textContent = "";
   for (const id of ["error", "rows", "progress", "plan"]) show(byId(id));
   clearChart(byId("chart"));
   URL.revokeObjectURL(byId("download").href);
@@ -242,14 +245,23 @@ function showAnswer(answer, csv) {
   drawChart(byId("chart"), answer, new Set(tables.flatMap(({ series }) => series)));
 }
 
-/** Shows the tasks of a query that the swarm is working on, up to and including its end. */
+/** Shows for how long a query has run and how far it has come, and the tasks of one that is spread up to its end. */
 async function follow(query) {
+  let latest = {};
+  const tell = () => {
+    if (!query.isRunning || query.signal.aborted) return clearInterval(clock);
+    byId("so-far").textContent = running.soFar({ ...latest, seconds: (performance.now() - query.started) / 1000 });
+  };
+  const clock = setInterval(tell, CLOCK_MS);
   await api.sleep(PROGRESS_PAUSE_MS / 2);
   for (let isShown = false; query.isRunning || isShown; await api.sleep(PROGRESS_PAUSE_MS)) {
     const isLastLook = !query.isRunning;
     const progress = await api.progress(query.id).catch(() => null);
     if (query.signal.aborted) return;
+    latest = progress ?? latest;
     if (progress && !progress.local) {
+      const tasks = progress.stages.flatMap(({ tasks }) => tasks);
+      latest.progress = tasks.filter(({ state }) => ["done", "skipped"].includes(state)).length / tasks.length;
       show(byId("progress"), ...progress.stages.flatMap(stage));
       isShown = true;
     }

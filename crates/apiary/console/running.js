@@ -1,8 +1,8 @@
 // The statements that are running and that this page is not waiting for: those that this browser sent
-// before a reload or in another tab, and for an administrator all that this node is answering over HTTP.
+// before a reload or in another tab, and the long ones of the whole swarm that this token may stop.
 
 import * as api from "./api.js";
-import { byId, element, heading, show } from "./dom.js";
+import { byId, element, heading, show, size } from "./dom.js";
 import { titleOf } from "./past.js";
 import { load, save } from "./stored.js";
 
@@ -24,16 +24,23 @@ export const ended = (id) => save(SENT, without(id));
 
 const without = (id) => load(SENT, []).filter((sent) => sent.id !== id);
 
+/** Such as "for 12 s, 40% done, 1.2 GB read". */
+export function soFar({ seconds, progress, read_bytes }) {
+  const done = Number.isFinite(progress) ? `, ${Math.round(progress * 100)}% done` : "";
+  return `for ${Math.round(seconds)} s${done}${read_bytes ? `, ${size(read_bytes)} read` : ""}`;
+}
+
 /** Keeps the list current for as long as it has anything in it. */
-export async function refresh(isAdmin) {
-  const ours = await Promise.all(without(awaited).map(ifRunning));
-  const theirs = isAdmin ? (await api.get("queries")).queries : [];
-  const all = new Map([...ours.flat(), ...theirs].map((query) => [query.id, query]));
+export async function refresh() {
+  const [{ queries }, ...ours] = await Promise.all([api.get("running"), ...without(awaited).map(ifRunning)]);
+  const theirs = queries.filter(({ query }) => query !== null).map((it) => ({ ...it, sql: it.query }));
+  const all = new Map([...ours.flat(), ...theirs].map((query) => [query.query_id ?? query.id, query]));
   all.delete(awaited);
-  const again = () => refresh(isAdmin).catch(() => {});
-  const line = ({ id, sql, seconds }) => {
+  const again = () => refresh().catch(() => {});
+  const line = (query) => {
+    const { id, sql, token } = query;
     const onclick = () => api.cancel(id).then(again, (error) => show(byId("error"), api.explain(error)));
-    const about = element("span.quiet", `for ${Math.round(seconds)} s: ${titleOf(sql)}`);
+    const about = element("span.quiet", `${token ? `${token}, ` : ""}${soFar(query)}: ${titleOf(sql)}`);
     return element("div.bar", about, element("button", { onclick }, "Stop"));
   };
   show(byId("running"), ...(all.size ? [heading("Still running", ""), ...[...all.values()].map(line)] : []));

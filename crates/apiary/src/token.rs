@@ -3,8 +3,9 @@
 //! The secret is 256 random bits and not a password, so a quick hash without salt is enough.
 
 use std::fmt;
+use std::time::Duration;
 
-use apiary_query::Scope;
+use apiary_query::{Limits, Scope};
 use chrono::{DateTime, Utc};
 use rand::TryRngCore;
 use rand::rand_core::OsError;
@@ -23,9 +24,18 @@ pub(crate) struct Token {
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub(crate) only_adds: bool,
     pub(crate) created: DateTime<Utc>,
+    /// What it allows one statement.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(crate) max_time_ms: Option<u64>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(crate) max_bytes: Option<u64>,
 }
 
 impl Token {
+    pub(crate) fn limits(&self) -> Limits {
+        Limits { longest: self.max_time_ms.map(Duration::from_millis), most_bytes: self.max_bytes }
+    }
+
     /// What its holder may do.
     pub(crate) fn rights(&self) -> Scope {
         if self.scope == Scope::Write && !self.only_adds { Scope::Replace } else { self.scope }

@@ -55,6 +55,8 @@ pub enum ErrorKind {
     Internal,
     /// An object in the bucket is damaged or lost, and the message names it.
     Damaged,
+    /// The statement has passed a limit of its token. Nothing was applied.
+    OverLimit,
 }
 
 /// A failed statement.
@@ -249,7 +251,8 @@ impl apiary_table::AttemptError for Error {
     fn is_refusal(&self) -> bool {
         use ErrorKind::*;
         match self.kind {
-            Invalid | Unsupported | Forbidden | NotFound | Conflict | TooLarge | Cancelled => true,
+            Invalid | Unsupported | Forbidden | NotFound | Conflict | TooLarge | Cancelled
+            | OverLimit => true,
             Overloaded | Unavailable | Internal | Damaged => false,
         }
     }

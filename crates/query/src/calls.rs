@@ -31,6 +31,7 @@ fn handlers() -> Vec<Handler> {
         handler::<read_ahead::ReadAhead>(),
         handler::<packer::ReadIndexes>(),
         handler::<swarm::Explain>(),
+        handler::<swarm::ForecastBytes>(),
         handler::<swarm::IsWorthSpreading>(),
         handler::<swarm::OpenJob>(),
         handler::<swarm::RunLastStep>(),

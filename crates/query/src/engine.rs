@@ -20,6 +20,7 @@ use apiary_planner::summary;
 use apiary_planner::summary::restorer::Restorer;
 use apiary_swarm::Member;
 use apiary_swarm::jobs::{Handle, Jobs, Runner as JobRunner};
+use apiary_swarm::running::Register;
 use apiary_table::{Memory, Tables};
 use apiary_upkeep::partials::{Limits, Partials};
 use datafusion::execution::SessionState;
@@ -30,6 +31,7 @@ use futures::{FutureExt, StreamExt};
 use crate::distributed::swarm::{
     LongQuery, Quarantine, ShortAnswer, Spreading, Swarm, outlasted_if_gone,
 };
+use crate::oversight::oversee;
 use crate::packer::{self, Packer};
 use crate::plan::{DiscardSummary, Planned};
 use crate::planning::Plan;
@@ -57,6 +59,7 @@ pub struct Engine {
     keeping: Keeping,
     search_above: SearchAbove,
     pub(crate) swarm: Option<Arc<Swarm>>,
+    pub(crate) register: Register,
     failed_rewrites: Arc<AtomicU64>,
 }
 
@@ -87,6 +90,7 @@ impl Engine {
         worker.restore_with(&restorer);
         Engine {
             restorer,
+            register: Register::start(tables.member().clone()),
             buffers: Buffers::new(bucket.env().clone(), memory),
             tables,
             bucket,
@@ -189,12 +193,24 @@ impl Engine {
 
     pub(crate) async fn execute_with(
         &self,
-        mut request: Request,
+        request: Request,
         rewrites: Rewrites,
         long: Option<&LongQuery>,
     ) -> Result<Answer> {
         let client =
             Client::with_rewrites(self.worker.clone(), request.account.clone(), rewrites.clone());
+        let attendance = self.attend(&request, &client);
+        let attempts = Box::pin(self.make_attempts(request, rewrites, long, client));
+        oversee(attendance, attempts).await
+    }
+
+    async fn make_attempts(
+        &self,
+        mut request: Request,
+        rewrites: Rewrites,
+        long: Option<&LongQuery>,
+        client: Client,
+    ) -> Result<Answer> {
         let mut attempt = Attempt::FIRST;
         attempt.reads_summaries = !request.without_summaries;
         loop {
@@ -272,7 +288,10 @@ impl Engine {
         permit.client().set_now(request.now());
         let statement = permit.parse(&request.sql).await?;
         request.scope.require(statement.scope())?;
-        let statement = request.in_its_transaction(statement, rewrites).await?;
+        let mut statement = request.in_its_transaction(statement, rewrites).await?;
+        if let Some((source, sender)) = statement.source_mut().zip(request.sender.as_ref()) {
+            source.needs.running = Some((self.register.clone(), sender.viewer.clone()));
+        }
         match statement {
             Statement::Query(source) => {
                 // The snapshots' last check against the ledger is made while the query runs.
@@ -394,6 +413,11 @@ impl Engine {
 
     fn local(&self) -> &Resources {
         self.local.as_ref().expect("the engine's statements run in this process")
+    }
+
+    /// The statements that are running, on any node.
+    pub fn register(&self) -> &Register {
+        &self.register
     }
 
     /// Packs are read and merged as heavy work of this engine.

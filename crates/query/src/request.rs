@@ -12,6 +12,8 @@ use arrow::datatypes::SchemaRef;
 use chrono::{DateTime, Utc};
 use futures::{StreamExt, stream};
 
+use crate::oversight::Sender;
+
 /// One statement to execute.
 #[derive(Debug, Clone, Default)]
 pub struct Request {
@@ -40,6 +42,8 @@ pub struct Request {
     pub without_partials: bool,
     /// What its sender may do.
     pub scope: Scope,
+    /// If given, the statement is listed while it runs, and can be stopped.
+    pub sender: Option<Sender>,
     /// Whose it is, and afterwards where its time went.
     pub account: Account,
 }

@@ -9,7 +9,8 @@
 //! The [`Roster`] passes on who has joined and who has gone. It records what the leases decided,
 //! and decides nothing itself. A [`Member`] keeps all of this going for one process.
 //!
-//! On top of leases, [`jobs`] shares work out among the nodes. [`keep_sweeping`] deletes what all
+//! On top of leases, [`jobs`] shares work out among the nodes, and [`running`] lists their statements.
+//! [`keep_sweeping`] deletes what all
 //! of these leave behind.
 
 mod bill;
@@ -20,6 +21,7 @@ mod keys;
 mod membership;
 mod races;
 pub mod repair;
+pub mod running;
 mod sweep;
 mod upgrade;
 

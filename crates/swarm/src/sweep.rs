@@ -140,6 +140,7 @@ async fn sweep(member: &Member, age: Duration) -> Result<Vec<NodeId>> {
         garbage
             .extend(old_keys.filter(|key| is_probe_key(key) || keys::parse_notice(key).is_some()));
     }
+    garbage.extend(crate::running::old_keys(bucket, old).await?);
     // An id that goes too soon can let its statement apply twice, so two clocks must agree.
     let now_ms = now.min(bucket.store_time()).timestamp_millis();
     let has_expired = |date_ms: i64| {

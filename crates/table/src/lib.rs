@@ -43,6 +43,7 @@ pub use append::{Ack, Append, MAX_ROW_BYTES, SortedAppend};
 pub use collect::Collected;
 pub use collect::pin::Pin;
 pub use column_names::{BoundColumn, ColumnNames};
+pub use commit::overseer::{Overseer, overseen};
 pub use commit::withheld::withholding;
 pub use data_file::{
     Checksums, Contents, DataFile, FileChecksum, FileTags, Incompressible, PageFilters,

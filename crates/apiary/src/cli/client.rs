@@ -202,9 +202,13 @@ pub(super) struct Ack {
     pub(super) rows: u64,
 }
 
-/// How far a query has got. One that stays on its node has a single task.
+/// How far a query has got.
 #[derive(Deserialize)]
 pub(super) struct Progress {
+    local: bool,
+    /// Between 0 and 1, if the node can tell.
+    progress: Option<f64>,
+    pub(super) read_bytes: Option<u64>,
     stages: Vec<Stage>,
 }
 
@@ -219,11 +223,14 @@ struct Task {
 }
 
 impl Progress {
-    /// The tasks that are done or no longer needed, and all tasks.
-    pub(super) fn tasks(&self) -> (u64, u64) {
+    /// How much of it is done, between 0 and 1. For one that is spread, that is the part of its tasks.
+    pub(super) fn part_done(&self) -> Option<f64> {
+        if self.local || self.stages.is_empty() {
+            return self.progress;
+        }
         let tasks = || self.stages.iter().flat_map(|stage| &stage.tasks);
         let over = tasks().filter(|task| matches!(task.state.as_str(), "done" | "skipped"));
-        (over.count() as u64, tasks().count() as u64)
+        Some(over.count() as f64 / tasks().count().max(1) as f64)
     }
 }
 

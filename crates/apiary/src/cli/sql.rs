@@ -7,6 +7,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use indicatif::HumanBytes;
 use tokio_util::sync::CancellationToken;
 
 use super::client::{Answer, Client, Nodes};
@@ -151,13 +152,17 @@ impl Session {
             return std::future::pending().await;
         }
         self.client.env().sleep(PROGRESS_INTERVAL).await;
-        let bar = progress_bar("{spinner} running for {elapsed}");
+        let bar =
+            progress_bar("{spinner} running for {elapsed}{msg}").with_elapsed(PROGRESS_INTERVAL);
         loop {
             let progress = self.client.progress(query_id).await;
-            if let Some((done, all @ 1..)) = progress.map(|progress| progress.tasks()) {
-                bar.set_style(progress_style("[{bar:40}] {pos} of {len} tasks, {elapsed}"));
-                bar.set_length(all);
-                bar.set_position(done);
+            if let Some(bytes @ 1..) = progress.as_ref().and_then(|it| it.read_bytes) {
+                bar.set_message(format!(", {} read", HumanBytes(bytes)));
+            }
+            if let Some(part) = progress.and_then(|it| it.part_done()) {
+                bar.set_style(progress_style("[{bar:40}] {pos}%, running for {elapsed}{msg}"));
+                bar.set_length(100);
+                bar.set_position((part * 100.0).round() as u64);
             }
             self.client.env().sleep(PROGRESS_INTERVAL).await;
         }

@@ -5,8 +5,9 @@ use std::io::{self, Write};
 
 use anyhow::{Context, Result, ensure};
 use apiary_bucket::{Bucket, Env};
-use apiary_query::Scope;
+use apiary_query::{Limits, Scope};
 use clap::builder::{NonEmptyStringValueParser, PossibleValuesParser, TypedValueParser};
+use indicatif::HumanBytes;
 
 use super::table::Layout;
 use super::{open_existing, unless_pipe_closed};
@@ -45,8 +46,16 @@ enum Action {
         /// Let a write token replace stored values: by a later line, a row with the same key, or ON CONFLICT DO UPDATE.
         #[arg(long)]
         may_replace: bool,
+
+        /// Stop any statement of this token that runs for longer, such as 30s or 5m.
+        #[arg(long, value_name = "TIME", value_parser = parse_time_ms)]
+        max_time: Option<u64>,
+
+        /// Stop any statement of this token that reads more, such as 500MB or 2GiB.
+        #[arg(long, value_name = "SIZE", value_parser = parse_bytes)]
+        max_bytes: Option<u64>,
     },
-    /// Show each token's name and scope.
+    /// Show each token's name, scope and limits.
     List,
     /// Make a token useless, on every node within a minute.
     Revoke {
@@ -65,13 +74,14 @@ pub async fn run(options: Options) -> Result<()> {
     let settings = SettingsChain::new(&bucket);
     let found = settings.read().await?.settings;
     match options.action {
-        Action::Create { name, scope, may_replace } => {
+        Action::Create { name, scope, may_replace, max_time: max_time_ms, max_bytes } => {
             ensure!(scope != Scope::Read || !may_replace, "--may-replace needs --scope write");
             let only_adds = scope == Scope::Write && !may_replace;
             bucket.probe().await?;
             // Slot 0 is never news to a node, so no token may go there.
             settings.record_format().await?;
-            create(&settings, Token { name, scope, only_adds, created: bucket.store_time() })
+            let created = bucket.store_time();
+            create(&settings, Token { name, scope, only_adds, created, max_time_ms, max_bytes })
                 .await?;
             eprintln!("It opens the tables in {}.", bucket.address());
             if !found.requires_tokens() {
@@ -120,17 +130,20 @@ async fn revoke(settings: &SettingsChain, name: &str) -> Result<()> {
 fn list(settings: &Settings, out: &mut impl Write) -> io::Result<()> {
     let row = |token @ Token { name, scope, created, .. }: &Token| {
         let replaces = if token.rights() >= Scope::Replace { "yes" } else { "no" };
+        let Limits { longest, most_bytes } = token.limits();
         vec![
             name.clone(),
             scope.to_string(),
             created.format("%F %R UTC").to_string(),
             replaces.into(),
+            longest.map(|it| humantime::format_duration(it).to_string()).unwrap_or_default(),
+            most_bytes.map(|it| HumanBytes(it).to_string()).unwrap_or_default(),
         ]
     };
     let mut rows: Vec<_> = settings.tokens.iter().flat_map(|it| it.values()).map(row).collect();
     rows.sort();
-    Layout::new([("name", false), ("scope", false), ("created", false), ("may replace", false)])
-        .print(&rows, out)
+    let columns = ["name", "scope", "created", "may replace", "max time", "max bytes"];
+    Layout::new(columns.map(|name| (name, false))).print(&rows, out)
 }
 
 fn scope() -> impl TypedValueParser<Value = Scope> {
@@ -139,6 +152,21 @@ fn scope() -> impl TypedValueParser<Value = Scope> {
         "write" => Scope::Write,
         _ => Scope::Read,
     })
+}
+
+fn parse_time_ms(text: &str) -> Result<u64, String> {
+    const YEAR_MS: u128 = 366 * 24 * 60 * 60 * 1_000;
+    match humantime::parse_duration(text).map(|it| it.as_millis()) {
+        Ok(ms @ 1..=YEAR_MS) => Ok(ms as u64),
+        _ => Err("expected a time from 1ms to a year, such as 30s or 5m".to_owned()),
+    }
+}
+
+fn parse_bytes(text: &str) -> Result<u64, String> {
+    match crate::size::parse(text)? {
+        0 => Err("expected at least one byte; for no limit, leave the option out".to_owned()),
+        bytes => Ok(bytes as u64),
+    }
 }
 
 fn parse_name(text: &str) -> Result<String, String> {

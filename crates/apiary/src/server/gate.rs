@@ -12,8 +12,9 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use apiary_bucket::{Moment, Slot};
-use apiary_query::Scope;
+use apiary_query::{Limits, Scope, Sender};
 use apiary_swarm::Member;
+use apiary_swarm::running::Viewer;
 
 use crate::settings::{self, Reading, SettingsChain};
 use crate::token::Digest;
@@ -53,6 +54,33 @@ pub(super) enum Denial {
     Store(#[from] settings::Error),
 }
 
+/// What a client that has been let in may do, and whose it is.
+#[derive(Debug, Clone)]
+pub(super) struct Pass {
+    pub(super) scope: Scope,
+    /// The name of its token, if one was needed.
+    token: Option<String>,
+    limits: Limits,
+}
+
+impl Pass {
+    /// Where no token is needed.
+    const OPEN: Pass = Pass {
+        scope: Scope::Admin,
+        token: None,
+        limits: Limits { longest: None, most_bytes: None },
+    };
+
+    pub(super) fn viewer(&self) -> Viewer {
+        Viewer { token: self.token.clone(), is_admin: self.scope == Scope::Admin }
+    }
+
+    /// As the sender of a statement by this `door`.
+    pub(super) fn sender(&self, door: &'static str, pid: Option<i32>) -> Sender {
+        Sender { viewer: self.viewer(), limits: self.limits, door, pid }
+    }
+}
+
 pub(super) struct Gate {
     settings: SettingsChain,
     member: Member,
@@ -78,22 +106,22 @@ impl Gate {
     }
 
     /// What the holder of `secret` may do. Ask for each request, not once for a connection.
-    pub(super) async fn admit(&self, secret: Option<&str>) -> Result<Scope, Denial> {
+    pub(super) async fn admit(&self, secret: Option<&str>) -> Result<Pass, Denial> {
         if self.no_auth {
-            return Ok(Scope::Admin);
+            return Ok(Pass::OPEN);
         }
         let (arrived, digest) = (self.settings.env().now(), secret.and_then(Digest::of));
         let mut reading = self.settings.known();
         let is_doubtful =
-            |digest| scope_of(digest, &reading).is_none() || !self.is_trusted(&reading, arrived);
+            |digest| pass_of(digest, &reading).is_none() || !self.is_trusted(&reading, arrived);
         let may_have_shut = !reading.settings.requires_tokens() && self.floor() > reading.slot();
         if may_have_shut || digest.as_ref().is_some_and(is_doubtful) {
             reading = self.read_since(arrived).await?;
         }
         match secret {
-            _ if !reading.settings.requires_tokens() => Ok(Scope::Admin),
+            _ if !reading.settings.requires_tokens() => Ok(Pass::OPEN),
             None => Err(Denial::NoToken),
-            Some(_) => digest.and_then(|it| scope_of(&it, &reading)).ok_or(Denial::UnknownToken),
+            Some(_) => digest.and_then(|it| pass_of(&it, &reading)).ok_or(Denial::UnknownToken),
         }
     }
 
@@ -101,7 +129,7 @@ impl Gate {
     /// the store, so it suits a connection that is idle.
     pub(super) async fn until_refused(&self, secret: Option<&str>) {
         let digest = secret.and_then(Digest::of);
-        let is_known = || digest.as_ref().and_then(|it| scope_of(it, &self.settings.known()));
+        let is_known = || digest.as_ref().and_then(|it| pass_of(it, &self.settings.known()));
         while self.is_open() || is_known().is_some() {
             self.settings.env().sleep(READ_INTERVAL).await;
         }
@@ -155,6 +183,7 @@ impl Gate {
     }
 }
 
-fn scope_of(digest: &Digest, reading: &Reading) -> Option<Scope> {
-    Some(reading.settings.tokens.as_ref()?.get(digest)?.rights())
+fn pass_of(digest: &Digest, reading: &Reading) -> Option<Pass> {
+    let token = reading.settings.tokens.as_ref()?.get(digest)?;
+    Some(Pass { scope: token.rights(), token: Some(token.name.clone()), limits: token.limits() })
 }

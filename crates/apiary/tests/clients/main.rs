@@ -200,6 +200,16 @@ async fn postgres_queries_go_to_the_swarm() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn statements_are_listed_stopped_and_limited_on_one_node() {
+    run(&start(2, Profile::DIRECT, &["--spread", "never", "--no-upkeep"]).await, "running").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn statements_are_listed_stopped_and_limited_in_the_swarm() {
+    run(&start(3, Profile::DIRECT, &["--spread", "always", "--no-upkeep"]).await, "running").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn the_python_package_asks_and_writes() {
     run(&start(2, Profile::DIRECT, &[]).await, "package.Calls").await;
 }

@@ -163,6 +163,15 @@ class Asking(Console):
         expect(self.page.locator("#rows .bar")).not_to_contain_text("UTC")
         expect(self.page.locator(".u-legend .u-series")).to_have_text(["madrid", "v"])
 
+    def test_a_query_on_one_node_shows_its_time_and_progress(self):
+        self.ask("""SELECT count(*) FROM readings a, readings b, readings c, readings d
+                    WHERE a.moisture * b.moisture < c.moisture + d.moisture""")
+        so_far = self.page.locator("#so-far")
+        expect(so_far).to_have_text(re.compile(r"^for ([2-9]|\d\d+) s, \d+% done, [\d.]+ \w*B read$"))
+        self.click("Cancel")
+        self.expect_status("^Cancelled")
+        expect(so_far).to_have_text("")
+
     def test_a_cancel_that_never_arrives_is_not_called_one(self):
         held = []
         self.page.route("**/v1/sql", lambda route: held.append(route), times=1)
@@ -214,6 +223,8 @@ class Returning(Console):
         other = subprocess.Popen([os.environ["APIARY"], "sql", "--url", URL, endless], stderr=subprocess.PIPE, text=True)
         self.addCleanup(other.kill)
         while len(self.page.request.get(f"{URL}/v1/queries").json()["queries"]) < 2:
+            self.page.wait_for_timeout(100)
+        while len(self.page.request.get(f"{URL}/v1/running").json()["queries"]) < 2:
             self.page.wait_for_timeout(100)
         first, self.page = self.page, self.page.context.new_page()
         self.page.goto(URL)

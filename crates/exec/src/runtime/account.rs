@@ -40,6 +40,11 @@ struct Entries {
     fitting_rows: AtomicUsize,
     needs_one_thread: AtomicBool,
     can_go_elsewhere: AtomicBool,
+    /// The rows that its scans have set out to read, and those that they have been through.
+    rows_to_scan: AtomicU64,
+    rows_scanned: AtomicU64,
+    /// How many of the bytes that it has read have been [put down to a task](Account::take_read_bytes).
+    taken_bytes: AtomicU64,
     traffic: Traffic,
     state: Mutex<State>,
 }
@@ -92,6 +97,36 @@ impl Drop for UnderWay {
     }
 }
 
+/// One partition of a scan, which counts towards the [progress](Account::scanned) of its query.
+#[derive(Debug)]
+pub struct Scanning {
+    account: Option<Account>,
+    expected_rows: u64,
+    rows: AtomicU64,
+}
+
+impl Scanning {
+    /// For the query that this thread works for, if there is one.
+    pub fn new(expected_rows: u64) -> Scanning {
+        let account = with_current_query(|query| query.account.clone());
+        account.iter().for_each(|it| _ = it.0.rows_to_scan.fetch_add(expected_rows, Relaxed));
+        Scanning { account, expected_rows, rows: AtomicU64::default() }
+    }
+
+    /// Notes that it has read, or ruled out, so many more `rows`.
+    pub fn advance(&self, rows: u64) {
+        let left = self.expected_rows.saturating_sub(self.rows.fetch_add(rows, Relaxed));
+        self.account.iter().for_each(|it| _ = it.0.rows_scanned.fetch_add(rows.min(left), Relaxed));
+    }
+}
+
+impl Drop for Scanning {
+    fn drop(&mut self) {
+        let left = self.expected_rows.saturating_sub(*self.rows.get_mut());
+        self.account.iter().for_each(|it| _ = it.0.rows_to_scan.fetch_sub(left, Relaxed));
+    }
+}
+
 /// What the runs of a statement have shown that it must do with wide rows.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub struct Fitting {
@@ -125,6 +160,20 @@ impl Account {
         let mut state = self.0.state.lock();
         state.catch_up();
         state.profile
+    }
+
+    /// The part of their rows that its scans have been through, if it has any.
+    pub fn scanned(&self) -> Option<f64> {
+        let (rows, all) = (self.0.rows_scanned.load(Relaxed), self.0.rows_to_scan.load(Relaxed));
+        (all > 0).then(|| rows as f64 / all as f64)
+    }
+
+    /// What the query of this thread has read since this was last called. The tasks of a job share an account, and
+    /// so count each byte once.
+    pub fn take_read_bytes() -> u64 {
+        let Some(this) = with_current_query(|query| query.account.clone()) else { return 0 };
+        let read_bytes = this.profile().read_bytes;
+        read_bytes.saturating_sub(this.0.taken_bytes.fetch_max(read_bytes, Relaxed))
     }
 
     pub fn traffic(&self) -> &Traffic {

@@ -44,7 +44,7 @@ use datafusion::execution::runtime_env::{RuntimeEnv, RuntimeEnvBuilder};
 use futures::stream::{self, BoxStream};
 use futures::{FutureExt, Stream, StreamExt, TryStreamExt};
 
-pub use self::account::{Account, Fitting, UnderWay, thread_cpu};
+pub use self::account::{Account, Fitting, Scanning, UnderWay, thread_cpu};
 pub use self::admission::SwarmAdmissionClass;
 use self::admission::{Admission, Place};
 pub use self::admission::{Class, MAX_WAIT, User};

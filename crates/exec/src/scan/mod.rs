@@ -446,6 +446,12 @@ impl ScanExec {
             }),
             (None, _) => Box::new(|_, _| {}),
         };
+        let rows = self.files.iter().map(|file| file.rows).sum::<u64>();
+        let scanning = crate::runtime::Scanning::new(rows / self.partitions.len() as u64);
+        let witness: Witness = Box::new(move |file, rows| {
+            scanning.advance(rows);
+            witness(file, rows);
+        });
         let mut input = match &self.selection.series_order {
             Some(order) => series_order::read(self, order, partition, context, witness)?,
             None => Partition::new(self, partition, context, witness)?.read(pieces.clone()),

@@ -1,27 +1,38 @@
-//! The schema `system`: the swarm's boards, sites and alerts, as tables.
+//! The schema `system`: the swarm's boards, sites, alerts and running statements, as tables.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use apiary_exec::error::Result;
+use apiary_swarm::running::Statement;
 use apiary_swarm::{Board, NodeState};
 use apiary_table::{Alert, Error as TableError, Tables, View};
-use arrow::array::{ArrayRef, Int64Array, RecordBatch, StringArray, TimestampMicrosecondArray};
+use arrow::array::{
+    ArrayRef, Float64Array, Int64Array, RecordBatch, StringArray, TimestampMicrosecondArray,
+};
 use chrono::{DateTime, Utc};
 use futures::{StreamExt, stream};
 
-use crate::sql::origin_of_webhook;
 pub use crate::sql::system::{SCHEMA, SystemTable};
+use crate::sql::{Needs, origin_of_webhook};
 
 const CONCURRENT_READS: usize = 16;
 
-pub(super) async fn read(table: SystemTable, tables: &Tables) -> Result<RecordBatch> {
+pub(super) async fn read(
+    table: SystemTable,
+    tables: &Tables,
+    needs: &Needs,
+) -> Result<RecordBatch> {
     let member = tables.member();
     let columns = match table {
         SystemTable::Alerts => alerts(tables).await?,
         SystemTable::Boards => {
             boards(&member.boards_as_last_heard().await.map_err(TableError::from)?)
         }
+        SystemTable::Queries => queries(&match &needs.running {
+            Some((register, viewer)) => register.seen_by(viewer).await?,
+            None => Vec::new(),
+        }),
         SystemTable::Sites => sites(&member.boards().await.map_err(TableError::from)?),
     };
     let columns = columns.into_iter().map(|(name, values)| (name, values, true));
@@ -43,6 +54,25 @@ fn boards(all: &[Board]) -> Columns {
         ("started", times(all, |it| it.started)),
         ("last_heard", times(all, |it| it.last_heard)),
         ("node", texts(all, |it| Some(it.node.to_string()))),
+    ]
+}
+
+fn queries(all: &[Statement]) -> Columns {
+    let fractions = |pick: fn(&Statement) -> Option<f64>| -> ArrayRef {
+        Arc::new(Float64Array::from_iter(all.iter().map(pick)))
+    };
+    vec![
+        ("id", texts(all, |it| Some(it.id.to_string()))),
+        ("token", texts(all, |it| it.token.clone())),
+        ("query", texts(all, |it| it.sql.clone())),
+        ("seconds", fractions(|it| Some(it.seconds))),
+        ("progress", fractions(|it| it.measure.progress)),
+        ("read_bytes", numbers(all, |it| Some(it.measure.read_bytes))),
+        ("started", times(all, |it| DateTime::from_timestamp_millis(it.started_ms))),
+        ("door", texts(all, |it| Some(it.door.clone()))),
+        ("node", texts(all, |it| Some(it.id.node.to_string()))),
+        ("query_id", texts(all, |it| it.query_id.clone())),
+        ("pid", numbers(all, |it| it.pid.try_into().ok())),
     ]
 }
 

@@ -75,7 +75,7 @@ impl Catalog {
         }
         Box::pin(catalog.add_figures(needs)).await?;
         for table in system {
-            catalog.system.insert(table, Box::pin(system::read(table, tables)).await?);
+            catalog.system.insert(table, Box::pin(system::read(table, tables, needs)).await?);
         }
         Ok(catalog)
     }

@@ -27,6 +27,7 @@ mod views;
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use apiary_swarm::running::{Register, Viewer};
 use apiary_table::{AsOf, IfAbsent, Snapshot, TableKind, TableName, Transaction};
 use datafusion::sql::parser::{DFParserBuilder, Statement as Tree};
 use datafusion::sql::sqlparser::ast::{self, ObjectType, TableObject};
@@ -199,6 +200,9 @@ pub struct Needs {
     /// That transaction, for the tables that turn out to be read through views.
     #[serde(skip)]
     pub transaction: Option<Transaction>,
+    /// Where `system.queries` has its rows from, and for whom. Without this it has none.
+    #[serde(skip)]
+    pub running: Option<(Register, Viewer)>,
 }
 
 impl Needs {

@@ -8,17 +8,19 @@ pub const SCHEMA: &str = "system";
 pub enum SystemTable {
     Alerts,
     Boards,
+    Queries,
     Sites,
 }
 
 impl SystemTable {
-    pub const ALL: [SystemTable; 3] =
-        [SystemTable::Alerts, SystemTable::Boards, SystemTable::Sites];
+    pub const ALL: [SystemTable; 4] =
+        [SystemTable::Alerts, SystemTable::Boards, SystemTable::Queries, SystemTable::Sites];
 
     pub fn name(self) -> &'static str {
         match self {
             SystemTable::Alerts => "alerts",
             SystemTable::Boards => "boards",
+            SystemTable::Queries => "queries",
             SystemTable::Sites => "sites",
         }
     }

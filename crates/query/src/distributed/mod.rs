@@ -57,6 +57,7 @@ mod placement;
 mod planner;
 mod proof;
 mod query_spec;
+mod read_bytes;
 mod relay;
 mod sent_packs;
 mod shared_scans;

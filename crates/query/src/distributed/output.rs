@@ -20,6 +20,8 @@ pub(super) struct Output {
     pub coverage: Coverage,
     /// The bytes of data files that its node fetched from the store while it ran.
     pub fetched_bytes: u64,
+    /// Those that it has read from anywhere, with its share of those of the stages that it [answers for](super::read_bytes).
+    pub read_bytes: u64,
     /// The folder of the attempt, which no other has.
     pub prefix: String,
     /// There are several if it has boundaries, if it was run in parts, or if a relay has passed some on.
@@ -121,6 +123,7 @@ impl Output {
             }
             whole.coverage.add_share(&part.coverage, Wrapping(1));
             whole.fetched_bytes += part.fetched_bytes;
+            whole.read_bytes += part.read_bytes;
             whole.rows.extend(part.rows);
         }
         Ok(Output { prefix: prefix.to_owned(), ..whole })

@@ -89,21 +89,37 @@ pub(super) async fn is_worth_spreading_by_forecast(
         return Ok(is_large);
     }
     let plan = fusion::with_filters_folded(Arc::clone(plan))?;
-    let (mut operators, mut scans) = (vec![&plan], Vec::new());
-    while let Some(operator) = operators.pop() {
-        scans.extend(operator.downcast_ref::<ScanExec>());
-        operators.extend(operator.children());
-    }
+    let scans = scans_in(&plan);
     let files = scans.iter().flat_map(|scan| scan.files());
     if !is_large && files.map(|file| file.size_bytes).sum::<u64>() <= MOST_UNCACHED_BYTES {
         return Ok(false);
     }
-    let forecasts = scans.iter().map(|scan| scan.forecast(FILES_SAMPLED, context));
-    // A file that cannot be read is left for the query to find.
-    let Ok(forecasts) = try_join_all(Vec::from_iter(forecasts)).await else { return Ok(is_large) };
-    let all = forecasts.into_iter().fold(Forecast::default(), |all, one| all + one);
+    let Some(all) = forecast_of(&scans, context).await else { return Ok(is_large) };
     Ok(all.uncached_bytes as u64 > MOST_UNCACHED_BYTES
         || is_large && all.bytes as u64 > LOCAL_BYTES_PER_THREAD * threads)
+}
+
+/// About how many bytes `plan` will read, unless it may end early.
+pub(super) async fn bytes_to_read(plan: &Plan, context: &TaskContext) -> Option<u64> {
+    (rows_without_a_limit(plan) == expected_rows(plan)).then_some(())?;
+    let plan = fusion::with_filters_folded(Arc::clone(plan)).ok()?;
+    Some(forecast_of(&scans_in(&plan), context).await?.bytes as u64)
+}
+
+fn scans_in(plan: &Plan) -> Vec<&ScanExec> {
+    let (mut operators, mut scans) = (vec![plan], Vec::new());
+    while let Some(operator) = operators.pop() {
+        scans.extend(operator.downcast_ref::<ScanExec>());
+        operators.extend(operator.children());
+    }
+    scans
+}
+
+/// A file that cannot be read is left for the query to find.
+async fn forecast_of(scans: &[&ScanExec], context: &TaskContext) -> Option<Forecast> {
+    let forecasts = scans.iter().map(|scan| scan.forecast(FILES_SAMPLED, context));
+    let forecasts = try_join_all(Vec::from_iter(forecasts)).await.ok()?;
+    Some(forecasts.into_iter().fold(Forecast::default(), |all, one| all + one))
 }
 
 /// The rows that `plan` scans, less those that it merely passes on to the client: other nodes

@@ -77,16 +77,19 @@ impl StagedPlan {
                 passed_on.extend(output.rows.extract_if(.., is_passed_on));
             }
         }
+        let of = self.tasks_needed(stage, outputs);
+        let read_bytes = self.share_of_bytes_read(stage, of, &inputs);
         let mut binder = Binder::new(self, inputs, bucket);
         let tiling = SharedScans::of(top).tiling(&self.sizes);
         binder.scans = OwnScans::new(self, (stage, index), part, tiling)?;
         let mut output = Output {
             plan: self.id,
             stage,
-            task_budget: TaskBudget { index, of: self.tasks_needed(stage, outputs) },
+            task_budget: TaskBudget { index, of },
             made_from: binder.hash_of_inputs(*relay),
             coverage: Coverage::default(),
             fetched_bytes: 0,
+            read_bytes,
             prefix: output_prefix,
             rows: Vec::new(),
         };
@@ -136,6 +139,7 @@ impl StagedPlan {
         }
         output.rows = [try_join_all(writes).await?, passed_on].concat();
         output.fetched_bytes = files.counts().missed_bytes - missed_before;
+        output.read_bytes += apiary_exec::runtime::Account::take_read_bytes();
         output.coverage = binder.coverage(context).await?;
         loan.give_back();
         Ok(output.encode())

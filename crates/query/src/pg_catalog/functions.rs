@@ -5,7 +5,7 @@ use std::sync::Arc;
 use apiary_dialect::session::{CATALOG, SCHEMA};
 use arrow::array::{ArrayRef, AsArray, Int32Array, Int64Array, StringArray};
 use arrow::compute::cast;
-use arrow::datatypes::DataType::{Int32, Int64, Utf8};
+use arrow::datatypes::DataType::{Boolean, Int32, Int64, Utf8};
 use arrow::datatypes::{Int32Type, Int64Type};
 use datafusion::common::{Result, TableReference, exec_err, not_impl_err};
 use datafusion::logical_expr::{
@@ -14,6 +14,7 @@ use datafusion::logical_expr::{
 use datafusion::prelude::SessionContext;
 use datafusion::sql::sqlparser::keywords::RESERVED_FOR_COLUMN_ALIAS;
 
+use super::activity::CANCEL;
 use super::tables::{Database, Key, Relation};
 
 /// Twice the longest name. Each call doubles the quotes in a name, and calls can be nested.
@@ -42,7 +43,7 @@ pub(super) fn may_look_up_a_table(sql: &str) -> bool {
 
 pub(super) fn register(context: &SessionContext, database: Arc<Database>) {
     register_definitions(context, &database);
-    let settings = database.settings.clone();
+    let (settings, pid) = (database.connection.settings.clone(), database.connection.pid);
     let version = format!(
         "PostgreSQL {} (Apiary {})",
         settings.get("server_version").map_or("", String::as_str),
@@ -72,6 +73,18 @@ pub(super) fn register(context: &SessionContext, database: Arc<Database>) {
         Volatility::Stable,
         Arc::new(no_schema),
     ));
+    let pid = Arc::new(move |_: &[ColumnarValue]| Ok(ColumnarValue::Scalar(pid.into())));
+    context.register_udf(create_udf("pg_backend_pid", vec![], Int32, Volatility::Stable, pid));
+    for name in [CANCEL, "pg_terminate_backend"] {
+        let refuse = move |_: &[ColumnarValue]| {
+            not_impl_err!(
+                "to stop statements, make {CANCEL}(pid) a whole column of the outermost SELECT"
+            )
+        };
+        let (any, refuse) = (Signature::variadic_any(Volatility::Volatile), Arc::new(refuse));
+        context
+            .register_udf(SimpleScalarUDF::new_with_signature(name, any, Boolean, refuse).into());
+    }
     // Clients ask this of users' functions, and there are none.
     for name in ["pg_get_function_arguments", "pg_get_function_result"] {
         context.register_udf(constant(name, vec![Int32], String::new()));

@@ -7,6 +7,7 @@
 //! columns and no rows, and nothing of that library is near any other statement.
 
 mod absences;
+mod activity;
 mod functions;
 mod library;
 mod parameters;
@@ -25,6 +26,7 @@ use apiary_exec::wire::{Columns, Held};
 use apiary_planner::catalog::{Catalog, Doubts, ReadSnapshot};
 use apiary_planner::optimizer::Planning;
 use apiary_planner::sql::{self, Source, Statement, Write};
+use apiary_swarm::running::{Statement as Running, Viewer};
 use apiary_table::{AttemptError, Tables, Transaction};
 use arrow::datatypes::{Field, Schema, SchemaRef};
 use chrono::{DateTime, Utc};
@@ -42,6 +44,7 @@ use self::parameters::Types;
 use self::tables::Database;
 use crate::engine::Engine;
 use crate::optimised::Optimised;
+use crate::oversight::{Sender, oversee};
 use crate::query::Query;
 use crate::request::Answer;
 use crate::worker::{Call, Client, Context, Permit, Piece, Session};
@@ -52,6 +55,17 @@ use crate::write::transaction::{unless_columns_are_new, views};
 pub struct Inspection {
     /// The connection's, for `current_setting`.
     pub settings: BTreeMap<String, String>,
+    /// The connection's too, for `pg_backend_pid`.
+    pid: i32,
+    /// The rows of `pg_stat_activity`, if it is read.
+    running: Vec<Running>,
+}
+
+impl Inspection {
+    /// For a connection with these `settings`, which is known by `pid`.
+    pub fn new(settings: BTreeMap<String, String>, pid: i32) -> Inspection {
+        Inspection { settings, pid, running: Vec::new() }
+    }
 }
 
 /// The tables as they were read for one message of a client, so that it waits for their ledgers only once.
@@ -64,6 +78,8 @@ pub struct Inspector {
     engine: Engine,
     tables: Tables,
     user: User,
+    /// Set while a query is run, and not merely described.
+    viewer: Option<Viewer>,
     /// The connection's.
     pub time_zone: TimeZone,
     /// The id that its writes have.
@@ -79,6 +95,7 @@ impl Inspector {
             engine,
             tables,
             user: User::default(),
+            viewer: None,
             time_zone: TimeZone::default(),
             query_id: None,
             transaction: None,
@@ -120,6 +137,7 @@ impl Inspector {
                 if spellings::is_standard_view(&name, &table.value));
             name == PG_CATALOG
                 || is_view
+                || name == activity::TABLE
                 || (name == "regclass" && tokens[..index].ends_with(&[&Token::DoubleColon]))
                 || PG_CATALOG_TABLES.contains(&&*name)
                 || (word.quote_style.is_none() && functions::is_only_here(&name, is_call))
@@ -139,9 +157,19 @@ impl Inspector {
     }
 
     /// Runs a query about Postgres itself.
-    pub async fn ask(&mut self, sql: String, inspection: Inspection) -> Result<Answer> {
+    pub async fn ask(
+        &mut self,
+        sql: String,
+        mut inspection: Inspection,
+        sender: &Sender,
+    ) -> Result<Answer> {
+        let (register, client) = (&self.engine.register, self.client());
+        if sql.to_lowercase().contains(activity::TABLE) {
+            inspection.running = register.seen_by(&sender.viewer).await?;
+        }
+        let this = Inspector { viewer: Some(sender.viewer.clone()), ..self.clone() };
         let attempt = |permit: Permit| {
-            let (this, sql, inspection) = (&*self, &sql, Some(inspection.clone()));
+            let (this, sql, inspection) = (&this, &sql, Some(inspection.clone()));
             async move {
                 let inspect = Inspect(
                     this.prepare(sql, inspection, Aspect::Columns, &TablesSeen::default(), &permit)
@@ -153,7 +181,10 @@ impl Inspector {
                 Ok(Answer { versions: BTreeMap::new(), schema, stream })
             }
         };
-        self.client().serve_through_deaths(&sql, attempt).await
+        let attendance = self.engine.attend_to(sender, (&sql, None), &client);
+        let attempts = Box::pin(client.serve_through_deaths(&sql, attempt));
+        let answer = oversee(Some(attendance), attempts).await?;
+        Box::pin(activity::carry_out(answer, register, (&sender.viewer, sender.pid))).await
     }
 
     /// The columns that a query would answer with. It is not run.
@@ -225,7 +256,7 @@ impl Inspector {
                     }
                     prepared => prepared?,
                 };
-                Ok(permit.call(Describe { question, aspect }).await?.0)
+                Ok(activity::with_outcomes(&permit.call(Describe { question, aspect }).await?.0))
             };
             async { unless_columns_are_new(self.transaction.as_ref(), described.await).await }
         };
@@ -271,7 +302,8 @@ impl Inspector {
                 _ => return Err(Error::unsupported("this statement can have no parameters")),
             },
         };
-        let source = self.in_transaction(source).await?;
+        let mut source = self.in_transaction(source).await?;
+        source.needs.running = self.viewer.clone().map(|it| (self.engine.register.clone(), it));
         let earlier = std::mem::take(&mut *seen.0.lock());
         // Reading the ledgers as a query does also starts to fetch the files that it will need.
         let (tables, needs, doubts) = (&self.tables, &source.needs, Doubts::default());
@@ -353,7 +385,7 @@ impl Question {
         let (listed, state) = (self.session.tables.take_listed()?, self.session.open(cx)?);
         let public = state.schema_for_ref(TableReference::bare(""))?;
         let open = async move {
-            let database = Database::new(listed, inspection.settings);
+            let database = Database::new(listed, inspection);
             for relation in &database.relations {
                 public.register_table(relation.name().to_owned(), relation.table.clone())?;
             }
@@ -437,6 +469,7 @@ fn parse_inspection(sql: &str) -> Result<Source> {
             spellings::respell(&mut written);
             statements = vec![library.rewrite(written)];
         }
+        statements.iter_mut().for_each(activity::defer_cancels);
         statements.iter_mut().for_each(|statement| absences::cut_out(statement, sql));
         Ok(statements)
     })

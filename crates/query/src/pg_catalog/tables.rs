@@ -3,14 +3,14 @@
 //! The rest, such as `pg_type`, are the library's copies of Postgres's. An oid is made from a name, since a
 //! client with a pool asks for a table's oid on one connection and for its columns on another.
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::HashSet;
 use std::sync::Arc;
 
 use apiary_dialect::session::{CATALOG, PG_CATALOG, SCHEMA};
 use apiary_planner::catalog::Listed;
 use arrow::array::{
     ArrayRef, BooleanArray, Float32Array, Int16Array, Int32Array, ListArray, RecordBatch,
-    StringArray, new_null_array,
+    StringArray, TimestampMicrosecondArray, new_null_array,
 };
 use arrow::datatypes::{DataType, Field, Int16Type};
 use async_trait::async_trait;
@@ -18,6 +18,7 @@ use datafusion::catalog::{MemTable, SchemaProvider, TableProvider};
 use datafusion::common::Result;
 
 use super::functions::quoted;
+use super::{Inspection, activity};
 
 /// The views of `information_schema` that have Postgres's form for its clients. Each is also a table of `pg_catalog`.
 pub(super) const STANDARD_VIEWS: [&str; 5] = [
@@ -30,6 +31,7 @@ pub(super) const STANDARD_VIEWS: [&str; 5] = [
 
 /// Well above the oids of Postgres's own objects, and within 31 bits.
 const FIRST_OID: i32 = 1 << 30;
+const DATABASE: i32 = 16_384;
 const OWNER: i32 = 10;
 const PUBLIC: i32 = 2200;
 const BTREE: i32 = 403;
@@ -38,7 +40,7 @@ const BTREE: i32 = 403;
 #[derive(Debug)]
 pub(super) struct Database {
     pub(super) relations: Vec<Relation>,
-    pub(super) settings: BTreeMap<String, String>,
+    pub(super) connection: Inspection,
 }
 
 #[derive(Debug)]
@@ -58,7 +60,7 @@ pub(super) struct Key {
 }
 
 impl Database {
-    pub(super) fn new(mut tables: Vec<Listed>, settings: BTreeMap<String, String>) -> Database {
+    pub(super) fn new(mut tables: Vec<Listed>, connection: Inspection) -> Database {
         tables.sort_by(|a, b| a.name.cmp(&b.name));
         // Of two names with one hash, the later takes the next oid that is free.
         let mut taken = HashSet::new();
@@ -74,7 +76,7 @@ impl Database {
             let key = (!columns.is_empty()).then(|| Key { oid: oid_for(&name), name, columns });
             Relation { oid, table: Arc::new(table), key }
         };
-        Database { relations: tables.into_iter().map(relation).collect(), settings }
+        Database { relations: tables.into_iter().map(relation).collect(), connection }
     }
 }
 
@@ -177,6 +179,16 @@ impl Cell for Option<Vec<i16>> {
     }
 }
 
+/// A time, in milliseconds since 1970.
+struct Millis(Option<i64>);
+
+impl Cell for Millis {
+    fn array(times: Vec<Self>) -> ArrayRef {
+        let micros = times.into_iter().map(|Millis(time)| Some(time? * 1_000));
+        Arc::new(TimestampMicrosecondArray::from_iter(micros).with_timezone("UTC"))
+    }
+}
+
 /// A list of texts that is NULL, such as of privileges or options.
 struct NoTexts;
 
@@ -244,7 +256,7 @@ impl Database {
                 rolconfig: NoTexts,
                 oid: OWNER,
             }),
-            "pg_settings" => rows!((name, value) in &self.settings => {
+            "pg_settings" => rows!((name, value) in &self.connection.settings => {
                 name: name.as_str(),
                 setting reset_val boot_val: value.as_str(),
                 unit category short_desc extra_desc min_val max_val sourcefile: NO_TEXT,
@@ -254,6 +266,24 @@ impl Database {
                 enumvals: NoTexts,
                 sourceline: NO_NUMBER,
                 pending_restart: false,
+            }),
+            activity::TABLE => rows!(it in &self.connection.running => {
+                datid: DATABASE,
+                datname: CATALOG,
+                pid: it.pid,
+                leader_pid: NO_NUMBER,
+                usesysid: OWNER,
+                usename: it.token.as_deref().unwrap_or(CATALOG),
+                application_name: it.door.as_str(),
+                client_addr client_hostname: NO_TEXT,
+                client_port: NO_NUMBER,
+                backend_start xact_start: Millis(None),
+                query_start state_change: Millis(Some(it.started_ms)),
+                wait_event_type wait_event: NO_TEXT,
+                state: "active",
+                backend_xid backend_xmin query_id: NO_NUMBER,
+                query: it.sql.as_deref().unwrap_or("<insufficient privilege>"),
+                backend_type: "client backend",
             }),
             "pg_class" => rows!((it, key) in classes() => {
                 oid: key.map_or(it.oid, |key: &Key| key.oid),
@@ -398,7 +428,7 @@ impl SchemaProvider for PgCatalog {
     }
 
     fn table_exist(&self, name: &str) -> bool {
-        STANDARD_VIEWS.contains(&name) || self.library.table_exist(name)
+        STANDARD_VIEWS.contains(&name) || name == activity::TABLE || self.library.table_exist(name)
     }
 
     async fn table(&self, name: &str) -> Result<Option<Arc<dyn TableProvider>>> {

@@ -10,6 +10,7 @@ use apiary_exec::runtime::rewrites::{Allowed, Rewrites};
 use apiary_exec::runtime::{self, Account, Class, Profile, QueuePosition};
 use apiary_exec::wire::{Held, Message};
 use apiary_planner::sql::{self, Statement};
+use apiary_swarm::jobs::Gauge;
 use chrono::{DateTime, Utc};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -41,6 +42,8 @@ struct State {
     /// When it arrived, if its worker has died within the time that it may wait. The next worker goes on counting.
     interrupted_wait: Option<Moment>,
     now: Option<DateTime<Utc>>,
+    /// The last job that it has waited for.
+    job: Option<Gauge>,
 }
 
 /// Leave to run work in the worker, given up when the last clone is dropped.
@@ -87,6 +90,27 @@ impl Client {
         self.0.state.lock().now = now;
     }
 
+    pub(crate) fn is_of_a_write(&self) -> bool {
+        self.0.rewrites.is_write()
+    }
+
+    pub(crate) fn note_job(&self, job: Gauge) {
+        self.0.state.lock().job = Some(job);
+    }
+
+    pub(crate) fn job(&self) -> Option<Gauge> {
+        self.0.state.lock().job.clone()
+    }
+
+    /// Brings the account up to date while another call is under way, and says what part of their rows its scans have
+    /// been through. It changes nothing about how the statement goes on, even if the worker has died.
+    pub(crate) async fn look(&self) -> Option<f64> {
+        self.0.state.lock().known_to.as_ref()?;
+        let arguments = Message::encode(&Look).ok()?;
+        let reply = self.exchange(None, type_name::<Look>(), arguments, true).await;
+        reply.ok()?.1.decode().ok()?
+    }
+
     /// Makes a call that needs no permit.
     pub(crate) async fn call<C: Call>(&self, call: C) -> Result<C::Reply> {
         self.call_with(None, call).await
@@ -104,9 +128,27 @@ impl Client {
         name: &str,
         arguments: Message,
     ) -> Result<Message> {
+        let has_handles = permit.is_some() || !arguments.held.is_empty();
+        let Reply(header, reply) = self.exchange(permit, name, arguments, has_handles).await?;
+        if let Some(used) = header.rewrites {
+            self.0.rewrites.note_use(used);
+        }
+        match header.failure {
+            Some(failure) => Err(failure.0),
+            None => Ok(reply),
+        }
+    }
+
+    async fn exchange(
+        &self,
+        permit: Option<&Permit>,
+        name: &str,
+        arguments: Message,
+        has_handles: bool,
+    ) -> Result<Reply> {
         let worker = &self.0.worker.shared;
         let permit = permit.map(|permit| &permit.granted.permit.0);
-        let (link, statement) = self.link(permit.is_some() || !arguments.held.is_empty()).await?;
+        let (link, statement) = self.link(has_handles).await?;
         let error = || match link.death() {
             Some(death) => {
                 death.error_for(statement.id, self.0.state.lock().is_alone, self.account())
@@ -128,17 +170,11 @@ impl Client {
             claimed_bytes: worker.memory.claimed_bytes(),
         };
         worker.was_called.notify_one();
-        let Reply(header, reply) = link.call(header, arguments).await.ok_or_else(error)?;
+        let reply = link.call(header, arguments).await.ok_or_else(error)?;
         if let Some((_, _, counted)) = &mut self.0.state.lock().known_to {
-            self.account().add_growth(counted, header.profile);
+            self.account().add_growth(counted, reply.0.profile);
         }
-        if let Some(used) = header.rewrites {
-            self.0.rewrites.note_use(used);
-        }
-        match header.failure {
-            Some(failure) => Err(failure.0),
-            None => Ok(reply),
-        }
+        Ok(reply)
     }
 
     /// The worker to call, and this statement's account there. A call that `has_handles` goes to the worker
@@ -338,6 +374,17 @@ impl Call for Admit {
             memory_bytes,
             position: position.map(Held::new),
         })
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct Look;
+
+impl Call for Look {
+    type Reply = Option<f64>;
+
+    async fn run(self, cx: Context) -> Result<Option<f64>> {
+        Ok(cx.account().scanned())
     }
 }
 

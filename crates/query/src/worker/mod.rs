@@ -48,8 +48,9 @@ pub(crate) trait Call: Serialize + DeserializeOwned + Send + 'static {
 }
 
 /// The calls that this module makes for itself.
-pub(crate) const OWN_CALLS: [fn() -> Handler; 6] = [
+pub(crate) const OWN_CALLS: [fn() -> Handler; 7] = [
     handler::<client::Admit>,
+    handler::<client::Look>,
     handler::<client::Parse>,
     handler::<rows::Next>,
     handler::<snapshots::Update>,

@@ -36,6 +36,7 @@ mod board;
 mod budget;
 mod driver;
 pub(crate) mod garbage;
+mod gauge;
 mod helpers;
 mod holders;
 mod job;
@@ -89,6 +90,7 @@ use crate::{Member, Node, NodeId};
 
 pub use self::budget::PROMISE;
 pub use self::garbage::pins;
+pub use self::gauge::Gauge;
 pub use self::job::{Failure, Input, Kind, Spec, Stage, TaskId};
 pub use self::keys::AnswerSlot;
 pub use self::last_step::LastStep;
@@ -177,6 +179,11 @@ pub trait Plan: Send + Sync + 'static {
     /// Where the time of this node's tasks has gone so far.
     fn usage(&self) -> Usage {
         Usage::default()
+    }
+
+    /// The bytes of data that the job has read on all nodes, as far as these `results` of some of its tasks tell.
+    fn read_bytes(&self, _results: &Results) -> u64 {
+        0
     }
 
     /// A clock that runs while this node's processors work for anything but this job.

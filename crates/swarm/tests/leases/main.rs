@@ -6,6 +6,7 @@ mod bill;
 mod floors;
 mod races;
 mod roster;
+mod running;
 mod upgrade;
 
 use std::sync::Arc;

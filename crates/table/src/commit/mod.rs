@@ -50,6 +50,7 @@ mod loss_check;
 #[cfg(test)]
 mod model;
 mod overlaps;
+pub(crate) mod overseer;
 mod polling_rate;
 mod post_commit_work;
 mod precedence;

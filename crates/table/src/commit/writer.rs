@@ -18,7 +18,7 @@ use super::head_hint::HeadHint;
 use super::polling_rate::PollingRate;
 use super::post_commit_work::{self, Won};
 use super::wake_hints::{self, WakeHints};
-use super::{HOLDING_KIND, committer};
+use super::{HOLDING_KIND, committer, overseer};
 use crate::collect::pin;
 use crate::ledger::{Care, Ledger, Outcome};
 use crate::table::Common;
@@ -182,6 +182,19 @@ impl Writer {
 
     async fn submit_once(&self, request: &Request) -> Result<Decision> {
         super::withheld::until_released().await;
+        overseer::leave_to_commit().await;
+        let decided = self.send_until_decided(request).await;
+        let may_be_applied = match &decided {
+            Ok(it) => matches!(it.outcome, Outcome::Applied | Outcome::Repeated { .. }),
+            Err(error) => !matches!(error, Error::Overloaded(_)),
+        };
+        if !may_be_applied {
+            overseer::tell(|it| it.note_turned_down());
+        }
+        decided
+    }
+
+    async fn send_until_decided(&self, request: &Request) -> Result<Decision> {
         self.context.ledger.bucket.check_may_write()?;
         let env = self.context.ledger.bucket.env();
         let began = env.now();

@@ -18,6 +18,7 @@ use uuid::Uuid;
 
 use super::{Deletion, Party, Tally, Upload};
 use crate::commit::commit_request::{Operation, Request};
+use crate::commit::overseer;
 use crate::commit::transact::Transact;
 use crate::data_file::{FileBuilder, Handling};
 use crate::definition::{Conversion, new_id};
@@ -115,8 +116,9 @@ impl Rewrite<'_> {
         let conversion = Arc::new(Conversion::new(before, after));
 
         self.copies.retain(|path, _| snapshot.has_path(path));
-        let new = snapshot.files().filter(|file| !self.copies.contains_key(file.path()));
-        let new = Vec::from_iter(new.map(|file| self.files.convert(file.clone(), &conversion)));
+        let new = || snapshot.files().filter(|file| !self.copies.contains_key(file.path()));
+        overseer::expect_to_read(new());
+        let new = Vec::from_iter(new().map(|file| self.files.convert(file.clone(), &conversion)));
         let mut converted = stream::iter(new).buffer_unordered(CONCURRENT_FILES);
         while let Some(outcome) = converted.next().await {
             let (path, mut copy) = match outcome {

@@ -26,6 +26,7 @@ use super::turns::Party;
 use super::{Swapper, Tally, Upload};
 use crate::commit::Writer;
 use crate::commit::commit_request::Reason;
+use crate::commit::overseer;
 use crate::data_file::{FileBuilder, Handling, conform};
 use crate::table::Table;
 use crate::{
@@ -243,6 +244,7 @@ impl Deletion {
         deleted: Option<Sender<RecordBatch>>,
     ) -> Result<Vec<(Arc<DataFile>, Option<Upload>)>> {
         let files = self.candidates(snapshot, condition.clone()).await;
+        overseer::expect_to_read(&files);
         let copies = Vec::from_iter(files.into_iter().map(|file| {
             let (condition, deleted) = (condition.clone(), deleted.clone());
             async move {
@@ -291,6 +293,7 @@ impl Deletion {
         new.retain(|file| !matches!(fates.get(&file.key), Some(Fate::Kept)));
         *turn.needed.lock() = Some(new.iter().map(|it| (it.key.clone(), it.clone())).collect());
         new.retain(|file| !fates.contains_key(&file.key));
+        overseer::expect_to_read(&new);
         let judge = |file| self.judge(file, snapshot.definition(), condition.clone(), None);
         let judgements: Vec<_> = new.iter().map(judge).collect();
         let mut judged = stream::iter(judgements).buffer_unordered(CONCURRENT_FILES);

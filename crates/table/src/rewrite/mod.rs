@@ -32,8 +32,8 @@ pub(crate) use self::tally::Tally;
 pub(crate) use self::turns::{Party, claim_of, hold_floor};
 pub(crate) use self::upload::Upload;
 use crate::collect::pin::PIN_AFTER;
-use crate::commit::Writer;
 use crate::commit::commit_request::{Operation, Reason, Request};
+use crate::commit::{Writer, overseer};
 use crate::data_file::{Encoded, FileBuilder};
 use crate::series_copy::SeriesCopy;
 use crate::table::Table;
@@ -105,7 +105,9 @@ impl Swapper {
         // The merges of fresh files keep queries quick, and take little of the link.
         const BULK_FROM_BYTES: u64 = 256 << 10;
         let bucket = if file.size_bytes < BULK_FROM_BYTES { &ledger.bucket } else { &self.bulk };
-        match Contents::fetch(bucket, file.clone()).await? {
+        let contents = Contents::fetch(bucket, file.clone()).await?;
+        overseer::tell(|it| it.note_read(file.size_bytes));
+        match contents {
             Some(contents) => Ok(contents),
             None => Err(ledger.why_missing(file).await),
         }

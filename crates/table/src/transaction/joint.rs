@@ -55,6 +55,7 @@ impl Transaction {
         others: Vec<TableName>,
         key: Option<IdempotencyKey>,
     ) -> Result<Ack> {
+        crate::commit::overseer::leave_to_commit().await;
         let (this, member) = (self.clone(), self.0.tables.member());
         let (awaited, under_way) = self.0.tables.common().abandoned.follow(&member.lease());
         let (client, outcome) = oneshot::channel();

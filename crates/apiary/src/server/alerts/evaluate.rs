@@ -2,7 +2,7 @@
 
 use anyhow::{Context, Result};
 use apiary_bucket::Bucket;
-use apiary_query::{Account, Engine, ErrorKind, Request, Scope, User};
+use apiary_query::{Account, Engine, ErrorKind, Request, Scope, Sender, User};
 use apiary_table::{Alert, AlertState, AlertStatus, Snapshot};
 use arrow::array::RecordBatch;
 use futures::TryStreamExt;
@@ -106,7 +106,8 @@ async fn run(engine: &Engine, view: &Snapshot, alert: &Alert) -> apiary_query::R
     let ask = |sql| {
         let account = Account::of(User::named("alerts"));
         let (snapshots, scope) = (vec![view.clone()], Scope::Read);
-        engine.execute(Request { sql, snapshots, scope, account, ..Request::default() })
+        let sender = Some(Sender { door: "alert", ..Sender::default() });
+        engine.execute(Request { sql, snapshots, scope, sender, account, ..Request::default() })
     };
     let quoted = alert.key.iter().map(|name| format!("\"{}\"", name.replace('"', "\"\"")));
     let (name, key) = (view.name(), Vec::from_iter(quoted).join(", "));

@@ -28,10 +28,10 @@ use super::lines::V1_PATH;
 use super::upload::header;
 use super::{Front, Serving};
 use crate::server::Node;
-use crate::server::gate::Exposure;
+use crate::server::gate::{Exposure, Pass};
 use crate::server::server::Standing;
 
-/// Passes on only those who may at least read, and gives their [`Scope`] to the handler.
+/// Passes on only those who may at least read, and gives their [`Pass`] and its [`Scope`] to the handler.
 pub(super) async fn guard(
     State(front): State<Arc<Front>>,
     Serving(node): Serving,
@@ -41,8 +41,10 @@ pub(super) async fn guard(
     let password = (request.uri().path() == V1_PATH).then(|| password(&request)).flatten();
     let admitted = admit_with(&node, front.exposure, request.headers(), password.as_deref()).await;
     let standing = request.extensions().get::<Standing>().expect("each connection has one");
-    standing.set(admitted.as_ref().ok().copied());
-    request.extensions_mut().insert(admitted?);
+    standing.set(admitted.as_ref().ok().map(|pass| pass.scope));
+    let pass = admitted?;
+    request.extensions_mut().insert(pass.scope);
+    request.extensions_mut().insert(pass);
     Ok(next.run(request).await)
 }
 
@@ -50,7 +52,7 @@ pub(super) async fn admit(
     node: &Node,
     exposure: Exposure,
     headers: &HeaderMap,
-) -> Result<Scope, ApiError> {
+) -> Result<Pass, ApiError> {
     admit_with(node, exposure, headers, None).await
 }
 
@@ -59,7 +61,7 @@ async fn admit_with(
     exposure: Exposure,
     headers: &HeaderMap,
     password: Option<&str>,
-) -> Result<Scope, ApiError> {
+) -> Result<Pass, ApiError> {
     if node.gate.is_open() {
         refuse_web_pages(exposure, header(headers, "Host")?, header(headers, "Origin")?)?;
     }

@@ -7,7 +7,6 @@ mod lines;
 mod loads;
 mod queries;
 mod rows;
-mod running;
 mod sql;
 mod unsent;
 mod unsettled;
@@ -43,7 +42,6 @@ struct Front {
     readiness: Arc<Readiness>,
     exposure: Exposure,
     metrics: Metrics,
-    running: running::Running,
     unsent: unsent::Unsent,
     env: Env,
 }
@@ -53,14 +51,14 @@ pub(super) fn router(readiness: Arc<Readiness>, exposure: Exposure, env: Env) ->
         readiness,
         exposure,
         metrics: Metrics::new(),
-        running: Default::default(),
         unsent: Default::default(),
         env,
     });
     Router::new()
         .route("/v1/access", get(access::scope))
         .route("/v1/sql", post(sql::run))
-        .route("/v1/queries", get(running::list))
+        .route("/v1/queries", get(queries::on_this_node))
+        .route("/v1/running", get(queries::in_the_swarm))
         .route("/v1/queries/{id}", get(queries::progress).delete(queries::cancel))
         .route("/v1/unsettled/{hash}/{id}", post(unsettled::begin).delete(unsettled::settle))
         .route("/v1/tables", get(tables))

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use apiary_bucket::Task;
-use apiary_query::{Account, Answer, Compute, Engine, Error, ErrorKind, Request, Scope, User};
+use apiary_query::{Account, Answer, Compute, Engine, Error, ErrorKind, Request, User};
 use arrow::error::ArrowError;
 use async_stream::{stream, try_stream};
 use axum::Extension;
@@ -32,6 +32,7 @@ use crate::formats::encode::{
     Encoder, Format, Part, bytes_to_write, in_pieces, is_one_long_row, text_bytes,
 };
 use crate::media;
+use crate::server::gate::Pass;
 
 /// CSV has no end marker, and a proxy may hide a reset. So an answer that fails ends within a quote.
 const BROKEN_CSV: &[u8] = b"\n\"ERROR: the answer breaks off here";
@@ -54,12 +55,12 @@ struct Statement {
 pub(super) async fn run(
     State(front): State<Arc<Front>>,
     Serving(node): Serving,
-    Extension(scope): Extension<Scope>,
+    Extension(pass): Extension<Pass>,
     ConnectInfo(peer): ConnectInfo<SocketAddr>,
     headers: HeaderMap,
     body: Body,
 ) -> Result<Response, ApiError> {
-    let format = format(&headers)?;
+    let (format, scope) = (format(&headers)?, pass.scope);
     let is_near = peer.ip().to_canonical().is_loopback();
     let encoding = compress::negotiate(&list(&headers, ACCEPT_ENCODING), is_near);
     let (body, _reservation) = receive(&node, scope, body, MAX_STATEMENT_BYTES).await?;
@@ -77,7 +78,6 @@ pub(super) async fn run(
         let message = format!("a query_id must have at least 1 and at most {MAX_ID_BYTES} bytes");
         return Err(ApiError::new(Code::InvalidRequest, message));
     }
-    let listed = query_id.as_ref().map(|id| front.running.enter(id, &sql, front.env.now()));
     let query_id = query_id.map(|id| super::queries::id_in_swarm(&id, scope));
     let account = Account::of(User::named(peer.ip()));
     let request = Request {
@@ -92,6 +92,7 @@ pub(super) async fn run(
         without_histograms: histograms == Some(false),
         without_partials: partials == Some(false),
         scope,
+        sender: Some(pass.sender("http", None)),
         account: account.clone(),
     };
     let answer = node.engine.execute_joinably(request).await?;
@@ -103,10 +104,7 @@ pub(super) async fn run(
     let mut parts = Box::pin(encode(answer, format, encoding, compute, engine, outbox));
     // Up to here a failure can still have a status. Later, it breaks the connection.
     let first = parts.try_next().await?;
-    let rest = parts.inspect_err(move |error| {
-        let _until_the_answer_ends = &listed;
-        tracing::warn!("an answer failed midway: {error}");
-    });
+    let rest = parts.inspect_err(|error| tracing::warn!("an answer failed midway: {error}"));
     let is_plain_csv = matches!((format, encoding), (Format::Csv, None));
     let rest = stream! {
         for await part in rest {

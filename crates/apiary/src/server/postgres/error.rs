@@ -172,6 +172,11 @@ impl Error {
         ["0A", "22", "42"].contains(&&self.state.0[..2])
     }
 
+    /// Whether the statement was cancelled, or passed a limit.
+    pub(super) fn is_of_a_stop(&self) -> bool {
+        [State::QUERY_CANCELED, State::PROGRAM_LIMIT_EXCEEDED].contains(&self.state)
+    }
+
     /// Whether it leaves open what became of a write.
     pub(super) fn is_of_unknown_outcome(&self) -> bool {
         self.state == State::STATEMENT_COMPLETION_UNKNOWN
@@ -228,6 +233,7 @@ impl From<apiary_query::Error> for Error {
             ErrorKind::Forbidden => State::INSUFFICIENT_PRIVILEGE,
             ErrorKind::NotFound => State::UNDEFINED_TABLE,
             ErrorKind::Cancelled => State::QUERY_CANCELED,
+            ErrorKind::OverLimit => State::PROGRAM_LIMIT_EXCEEDED,
             ErrorKind::TooLarge => State::OUT_OF_MEMORY,
             ErrorKind::Overloaded if message.starts_with("could not serialize") => {
                 State::SERIALIZATION_FAILURE

@@ -45,8 +45,8 @@ pub(super) async fn greet(
     };
     match login {
         Ok(login) => {
-            standing.set(Some(login.scope));
-            inbox.memory = Some((login.node.memory.clone(), login.scope));
+            standing.set(Some(login.pass.scope));
+            inbox.memory = Some((login.node.memory.clone(), login.pass.scope));
             Some((Session::new(login, standing, outbox), inbox))
         }
         Err(error) => {
@@ -86,15 +86,15 @@ async fn log_in(
         };
         token = password.into_password().ok().map(|it| it.password);
     }
-    let scope = node.gate.admit(token.as_deref()).await?;
+    let pass = node.gate.admit(token.as_deref()).await?;
 
     if let Some(other) = startup.parameters.get("database").filter(|name| *name != DATABASE) {
         let message = format!("database {other:?} does not exist; the only one is {DATABASE:?}");
         return Err(Error::new(State::INVALID_CATALOG_NAME, message));
     }
     let full = || Error::new(State::TOO_MANY_CONNECTIONS, "this node has too many connections");
-    let seat = door.sessions.enter(scope, &door.env).ok_or_else(full)?;
+    let seat = door.sessions.enter(pass.scope, &door.env).ok_or_else(full)?;
     let settings = Settings::at_startup(&startup.parameters)?;
     let (unsettled, backlog) = (door.unsettled.clone(), door.backlog.clone());
-    Ok(Login { node, token, scope, seat, settings, client, unsettled, backlog })
+    Ok(Login { node, token, pass, seat, settings, client, unsettled, backlog })
 }

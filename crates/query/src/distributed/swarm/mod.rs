@@ -39,7 +39,9 @@ pub(crate) use self::answered::ShortAnswer;
 pub(crate) use self::long_query::LongQuery;
 pub use self::quarantine::{Quarantine, run_quarantined};
 use self::staging::Candidate;
-pub(crate) use self::staging::{Explain, IsWorthSpreading, RunLastStep, Stage, TryHere};
+pub(crate) use self::staging::{
+    Explain, ForecastBytes, IsWorthSpreading, RunLastStep, Stage, TryHere,
+};
 pub(crate) use self::stock::StockCard;
 use self::tables::{PlanWithTables, References};
 use self::tasks::TaskRunner;
@@ -267,6 +269,12 @@ impl Swarm {
                 permit.call(Explain { query: query.query, staged }).await?.into_rows(client)
             }
             Some(staged) => {
+                if let Some(limits) = request.sender.as_ref().map(|it| it.limits)
+                    && limits.most_bytes.is_some()
+                    && let Some(bytes) = permit.call(ForecastBytes(query.query.clone())).await?
+                {
+                    limits.check_forecast(bytes)?;
+                }
                 if let Some(first) = permit.call(TryHere(candidate)).await? {
                     let stream =
                         self.follow(request, async { Ok(first.into_rows(client)) }).await?;
@@ -368,6 +376,7 @@ impl Swarm {
         if job.was_joined() {
             rewrites.note_joining();
         }
+        client.note_job(job.gauge());
         let (mut step, account) = (job.last_step(), client.account());
         let Order { versions, schema, staged, references, .. } = Order::decode(&job.plan())?;
         let outputs = account.time(|profile| &mut profile.swarm, job.unconfirmed_results());

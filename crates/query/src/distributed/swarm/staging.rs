@@ -15,7 +15,9 @@ use futures::{StreamExt, stream};
 use serde::{Deserialize, Serialize};
 
 use super::tables::PlanWithTables;
-use crate::distributed::planner::{is_worth_spreading_by_forecast, may_end_early, pack_parts_read};
+use crate::distributed::planner::{
+    bytes_to_read, is_worth_spreading_by_forecast, may_end_early, pack_parts_read,
+};
 use crate::distributed::query_spec::snapshots_in;
 use crate::distributed::{Homes, Joins, Spread, StagedPlan, is_worth_spreading};
 use crate::query::Query;
@@ -69,6 +71,21 @@ impl Call for IsWorthSpreading {
         };
         cx.rewrites().apply_async(Rewrite::Stages, judge).await?;
         Ok(is_worthwhile)
+    }
+}
+
+/// Asks about how many bytes a query will read, if that can be told.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ForecastBytes(pub(super) Held<Query>);
+
+impl Call for ForecastBytes {
+    type Reply = Option<u64>;
+
+    async fn run(self, cx: Context) -> Result<Option<u64>> {
+        let query = self.0.get()?;
+        let Some(plan) = query.divisible_plan(&*cx.permit()?).await? else { return Ok(None) };
+        let context = query.planning.state.task_ctx();
+        cx.run(async move { Ok(bytes_to_read(&plan, &context).await) }).await
     }
 }
 

@@ -356,6 +356,10 @@ impl Plan for OpenPlan {
         }
     }
 
+    fn read_bytes(&self, results: &Results) -> u64 {
+        self.staged.read_bytes(results)
+    }
+
     fn was_cold(&self, result: &Bytes) -> bool {
         self.staged.was_cold(result)
     }

@@ -78,7 +78,7 @@ impl Session {
         let held = self.held_writes()?;
         let before = held.savepoint();
         match self.write(&joint, sent.clone()).await {
-            Err(error) if texts.len() > 1 && !error.is_fatal => {
+            Err(error) if texts.len() > 1 && !error.is_fatal && !error.is_of_a_stop() => {
                 // It may have failed only after its rows were held, for want of memory to keep them.
                 held.roll_back_to(before);
                 for (number, (sql, sent)) in texts.iter().zip(sent).enumerate() {

@@ -20,7 +20,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use apiary_bucket::Task;
-use apiary_query::{Inspector, Scope, User};
+use apiary_query::{Inspector, User};
 use chrono::{DateTime, Utc};
 use futures::channel::mpsc;
 use pgwire::messages::response::ReadyForQuery;
@@ -41,7 +41,7 @@ use super::transaction::Transaction;
 use super::unsettled::Unsettled;
 use super::wire::{self, Inbox, Outbox};
 use crate::server::Node;
-use crate::server::gate::Denial;
+use crate::server::gate::{Denial, Pass};
 use crate::server::server::Standing;
 
 /// How long a node that is leaving waits for a statement to refuse.
@@ -58,7 +58,8 @@ pub(super) struct Login {
     pub(super) node: Arc<Node>,
     /// It is checked again for each message, so that revoking it holds.
     pub(super) token: Option<String>,
-    pub(super) scope: Scope,
+    /// As of the last check.
+    pub(super) pass: Pass,
     pub(super) seat: Seat,
     pub(super) settings: Settings,
     pub(super) client: IpAddr,

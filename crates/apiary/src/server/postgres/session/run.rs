@@ -2,7 +2,7 @@
 
 use std::sync::{Arc, Weak};
 
-use apiary_query::{Account, Inspection, Inspector, Request, Rows, Scope, User};
+use apiary_query::{Account, Inspection, Inspector, Request, Rows, Scope, Sender, User};
 use arrow::array::{ArrayRef, RecordBatch, StringArray};
 use arrow::datatypes::SchemaRef;
 use bytes::BytesMut;
@@ -151,18 +151,22 @@ impl Session {
 
     /// What this client may do, as of now.
     pub(super) async fn admit(&mut self) -> Result<Scope> {
-        Ok(self.login.node.gate.admit(self.login.token.as_deref()).await?)
+        self.login.pass = self.login.node.gate.admit(self.login.token.as_deref()).await?;
+        Ok(self.login.pass.scope)
+    }
+
+    fn sender(&self) -> Sender {
+        self.login.pass.sender("postgres", Some(self.login.seat.key.0))
     }
 
     pub(super) fn hold(&self, bytes: usize) -> Result<Reservation> {
-        Ok(self.login.node.memory.admit(self.login.scope, bytes)?)
+        Ok(self.login.node.memory.admit(self.login.pass.scope, bytes)?)
     }
 
     pub(super) fn inspection(&self, statement: &Statement) -> Option<Inspection> {
         let settings = self.login.settings.all().map(|(name, value)| (name, value.to_owned()));
-        statement.is_inspection.then(|| Inspection {
-            settings: settings.map(|(name, value)| (name.to_owned(), value)).collect(),
-        })
+        let settings = settings.map(|(name, value)| (name.to_owned(), value));
+        statement.is_inspection.then(|| Inspection::new(settings.collect(), self.login.seat.key.0))
     }
 
     /// The inspector, seeing the tables as the transaction does.
@@ -313,10 +317,11 @@ impl Session {
                 tag
             }
             Command::CopyIn(target, options) => {
-                return Ok(Some(format!(
-                    "COPY {}",
-                    Box::pin(self.copy_in(&target, &options)).await?
-                )));
+                let (node, sender) = (self.login.node.clone(), self.sender());
+                let (text, copy) =
+                    (format!("COPY {} FROM STDIN", target.table), self.copy_in(&target, &options));
+                let rows = node.engine.oversee_own(&sender, &text, Box::pin(copy)).await?;
+                return Ok(Some(format!("COPY {rows}")));
             }
             Command::CopyOut(options) => {
                 let cursor = Cursor { idle: None, ..self.ask(portal).await? };
@@ -378,6 +383,7 @@ impl Session {
             start_time,
             time_zone,
             scope,
+            sender: Some(self.sender()),
             account,
             ..Request::default()
         }
@@ -396,7 +402,10 @@ impl Session {
             return Err(backlog::refusal());
         }
         let inspected = match portal.inspection.clone() {
-            Some(inspection) => Some(self.inspector().ask(portal.sql.clone(), inspection).await),
+            Some(inspection) => {
+                let sender = self.sender();
+                Some(self.inspector().ask(portal.sql.clone(), inspection, &sender).await)
+            }
             None => None,
         };
         let answer = match inspected {

@@ -2,7 +2,7 @@
 
 use std::sync::atomic::Ordering::Relaxed;
 
-use apiary_query::{Answer, Engine, Request, Scope};
+use apiary_query::{Answer, Engine, ErrorKind, Request, Scope};
 use apiary_table::TableName;
 use arrow::array::AsArray;
 use arrow::datatypes::{SchemaRef, UInt64Type};
@@ -51,7 +51,7 @@ impl Session {
             self.held_writes()?;
             Request { stands_for, ..self.request(sql, scope) }
         };
-        let answer = self.login.node.engine.execute(request).await?;
+        let answer = self.execute_write(request).await?;
         self.has_committed.store(self.is_alone(), Relaxed);
         self.is_committing = false;
         self.transaction.account()?;
@@ -65,9 +65,16 @@ impl Session {
         let scope = self.admit_write().await?;
         self.begin_commit().await?;
         let request = Request { transaction: None, ..self.request(sql, scope) };
-        self.login.node.engine.execute(request).await?;
+        self.execute_write(request).await?;
         self.is_committing = false;
         Ok(())
+    }
+
+    async fn execute_write(&mut self, request: Request) -> Result<Answer> {
+        let outcome = self.login.node.engine.execute(request).await;
+        // Unlike this connection's own cancel, the engine's is certain to have applied nothing.
+        self.is_committing &= !outcome.as_ref().is_err_and(|it| it.kind() == ErrorKind::Cancelled);
+        Ok(outcome?)
     }
 
     /// The columns of the `RETURNING` of `sql`. If it has been committed under its id, they are those that it had then.

@@ -1,0 +1,329 @@
+//! Watching over a client's statement: listing it, measuring it, and stopping it when asked to or at its token's limits.
+//!
+//! A statement is stopped by dropping it, which ends its work on this node and any job that has no id. That is done only
+//! while none of its commit requests can be applied, and none is sent afterwards. So one that is told that it was
+//! stopped has applied nothing, and one that is committing runs to its end. If it has a `query_id`, that is then
+//! cancelled on its record, for the sake of other nodes that have been sent it.
+
+use std::sync::Arc;
+use std::task::Poll;
+use std::time::Duration;
+
+use apiary_bucket::{Env, Moment, Watched};
+use apiary_exec::error::{Error, ErrorKind, Result};
+use apiary_exec::runtime::Rows;
+use apiary_swarm::jobs::JobState;
+use apiary_swarm::running::{Measure, READERS_PREFIX, Registration, Viewer};
+use apiary_table::{Overseer, Standing, overseen};
+use futures::StreamExt;
+use futures::future::{OptionFuture, poll_fn};
+use parking_lot::Mutex;
+
+use crate::engine::Engine;
+use crate::limits::Limits;
+use crate::request::{Answer, Request};
+use crate::worker::Client;
+
+/// How often the worker is asked how far a statement has come, and how often if its bytes are limited.
+const MEASURE_EVERY: Duration = Duration::from_millis(500);
+const MEASURE_LIMITED_EVERY: Duration = Duration::from_millis(100);
+/// A client is told of a stop after this long, even if the store has not taken the cancel of its job.
+const CANCEL_PATIENCE: Duration = Duration::from_secs(2);
+
+/// Who has sent a statement, and how.
+#[derive(Debug, Clone, Default)]
+pub struct Sender {
+    /// Its token.
+    pub viewer: Viewer,
+    /// What that token allows one statement.
+    pub limits: Limits,
+    /// Such as `http`.
+    pub door: &'static str,
+    /// What its Postgres session is known by.
+    pub pid: Option<i32>,
+}
+
+struct Oversight {
+    engine: Engine,
+    client: Client,
+    query_id: Option<String>,
+    limits: Limits,
+    began: Moment,
+    registration: Registration,
+    state: Watched<State>,
+    /// They are kept here, so that they can be dropped while the client is not reading.
+    rows: Mutex<Option<Rows>>,
+}
+
+#[derive(Default)]
+struct State {
+    phase: Phase,
+    /// Its commit requests that have been, or may yet be, applied.
+    commits: usize,
+    /// The bytes of files that it is to rewrite in the node, and those that it has read for that.
+    to_rewrite: u64,
+    read_in_node: u64,
+    /// Why it is to be stopped.
+    cause: Option<Error>,
+    /// What its client is told once it has been.
+    verdict: Option<Error>,
+}
+
+#[derive(Default, Clone, Copy, PartialEq, Eq)]
+enum Phase {
+    #[default]
+    Working,
+    Streaming,
+    /// It has been dropped unfinished, by its client or to stop it.
+    Dropped,
+    Ended,
+}
+
+/// Lives as long as the statement's work or rows.
+pub(crate) struct Attendance(Arc<Oversight>);
+
+impl Drop for Attendance {
+    fn drop(&mut self) {
+        self.0.drop_rows();
+        self.0.enter(Phase::Dropped);
+    }
+}
+
+/// Does the `work` of a statement. Without an `attendance` it is the node's own, and is neither listed nor stopped.
+pub(crate) async fn oversee(
+    attendance: Option<Attendance>,
+    work: impl Future<Output = Result<Answer>>,
+) -> Result<Answer> {
+    let Some(attendance) = attendance else { return work.await };
+    let this = Arc::clone(&attendance.0);
+    let answer = this.unless_stopped(work).await?;
+    if this.client.is_of_a_write() {
+        this.end(JobState::Succeeded);
+        return Ok(answer);
+    }
+    *this.rows.lock() = Some(answer.stream);
+    this.enter(Phase::Streaming);
+    let rows = async_stream::try_stream! {
+        let _attendance = attendance;
+        let next = || poll_fn(|cx| {
+            this.rows.lock().as_mut().map_or(Poll::Pending, |rows| rows.poll_next_unpin(cx))
+        });
+        while let Some(batch) = this.unless_stopped(async { next().await.transpose() }).await? {
+            yield batch;
+        }
+        this.end(JobState::Succeeded);
+    };
+    Ok(Answer { stream: rows.boxed(), ..answer })
+}
+
+impl Engine {
+    /// Does the `work` of a statement that a door carries out itself, such as `COPY`, so that it is listed and can be stopped.
+    pub async fn oversee_own<T, E: From<Error>>(
+        &self,
+        sender: &Sender,
+        sql: &str,
+        work: impl Future<Output = std::result::Result<T, E>>,
+    ) -> std::result::Result<T, E> {
+        let client = Client::new(self.worker.clone(), Default::default());
+        let attendance = self.attend_to(sender, (sql, None), &client);
+        let outcome = attendance.0.unless_stopped(async { Ok(work.await) }).await?;
+        attendance.0.end(if outcome.is_ok() { JobState::Succeeded } else { JobState::Failed });
+        outcome
+    }
+
+    /// Begins to watch over `request`, whose calls will go through `client`, if it has a sender.
+    pub(crate) fn attend(&self, request: &Request, client: &Client) -> Option<Attendance> {
+        let Request { sender, sql, query_id, .. } = request;
+        Some(self.attend_to(sender.as_ref()?, (sql, query_id.as_deref()), client))
+    }
+
+    pub(crate) fn attend_to(
+        &self,
+        sender: &Sender,
+        (sql, query_id): (&str, Option<&str>),
+        client: &Client,
+    ) -> Attendance {
+        let (Sender { viewer, limits, door, pid }, query_id) =
+            (sender, query_id.map(str::to_owned));
+        let registration =
+            self.register.enter(sql, viewer.token.clone(), query_id.clone(), (door, *pid));
+        let this = Arc::new(Oversight {
+            engine: self.clone(),
+            client: client.clone(),
+            query_id,
+            limits: *limits,
+            began: self.bucket.env().now(),
+            registration,
+            state: Watched::default(),
+            rows: Mutex::default(),
+        });
+        self.bucket.spawn(Arc::clone(&this).watch()).detach();
+        Attendance(this)
+    }
+}
+
+impl Oversight {
+    fn env(&self) -> &Env {
+        self.engine.bucket.env()
+    }
+
+    fn enter(&self, phase: Phase) {
+        self.state.change(|it| it.phase = if it.phase == Phase::Ended { it.phase } else { phase });
+    }
+
+    fn end(&self, ending: JobState) {
+        self.registration.end(ending);
+        self.enter(Phase::Ended);
+    }
+
+    fn drop_rows(&self) {
+        let _after_the_lock_is_let_go = self.rows.lock().take();
+    }
+
+    fn want_stopped(&self, cause: Error) {
+        self.state.change(|it| _ = it.cause.get_or_insert(cause));
+    }
+
+    /// Does a part of the statement. What comes of that is withheld if it has read too much.
+    async fn unless_stopped<T>(
+        self: &Arc<Self>,
+        part: impl Future<Output = Result<T>>,
+    ) -> Result<T> {
+        let can_stop = |it: &State| (it.cause.is_some() && it.commits == 0).then_some(());
+        let outcome = tokio::select! {
+            biased;
+            () = self.state.until(can_stop) => None,
+            outcome = overseen(Arc::clone(self) as Arc<dyn Overseer>, part) => Some(outcome),
+        };
+        match outcome {
+            Some(Err(error)) => {
+                let is_cancelled = error.kind() == ErrorKind::Cancelled;
+                self.end(if is_cancelled { JobState::Cancelled } else { JobState::Failed });
+                return Err(error);
+            }
+            Some(Ok(value)) if self.is_within_bytes() || self.state.read(|it| it.commits > 0) => {
+                return Ok(value);
+            }
+            unwanted => drop(unwanted),
+        }
+        self.enter(Phase::Dropped);
+        Err(self.state.until(|it| it.verdict.clone()).await)
+    }
+
+    /// If not, it is to be stopped.
+    fn is_within_bytes(&self) -> bool {
+        let read_bytes = self.limits.most_bytes.map_or(0, |_| self.measure(None).read_bytes);
+        self.limits.check_bytes(read_bytes).map_err(|cause| self.want_stopped(cause)).is_ok()
+    }
+
+    /// `scanned` is the part of its rows that the worker has been through.
+    fn measure(&self, scanned: Option<f64>) -> Measure {
+        let job = self.client.job().map(|job| job.measure()).unwrap_or_default();
+        let (to_rewrite, read_in_node) = self.state.read(|it| (it.to_rewrite, it.read_in_node));
+        let rewritten = (to_rewrite > 0).then(|| read_in_node as f64 / to_rewrite as f64);
+        // Whatever has been read, something is left to do.
+        let progress = rewritten.or(job.progress).or(scanned);
+        Measure {
+            progress: progress.map(|it| (it.min(0.99) * 100.0).floor() / 100.0),
+            read_bytes: self.client.account().profile().read_bytes + job.read_bytes + read_in_node,
+            ..job
+        }
+    }
+
+    /// Runs beside the statement, and outlives it for as long as its job goes on without a client.
+    async fn watch(self: Arc<Self>) {
+        let deadline = self.limits.longest.map(|it| self.env().sleep_until(self.began + it));
+        let cancelled = || Error::new(ErrorKind::Cancelled, "the statement was cancelled");
+        tokio::select! {
+            biased;
+            () = self.state.until(|it| it.cause.as_ref().map(drop)) => {}
+            () = self.until_over() => return,
+            () = self.registration.until_asked_to_stop() => self.want_stopped(cancelled()),
+            Some(()) = OptionFuture::from(deadline) => self.want_stopped(self.limits.too_long()),
+            never = self.keep_measuring() => never,
+        }
+        let past_work = |it: &State| {
+            let cause = it.cause.clone().filter(|_| it.phase != Phase::Ended && it.commits == 0);
+            (it.phase != Phase::Working).then_some(cause)
+        };
+        if let Some(cause) = self.state.until(past_work).await {
+            Box::pin(self.stop(cause)).await;
+        }
+    }
+
+    async fn until_over(&self) {
+        let is_over = |it: &State| matches!(it.phase, Phase::Dropped | Phase::Ended);
+        let phase = self.state.until(|it| is_over(it).then_some(it.phase)).await;
+        let goes_on = phase == Phase::Dropped && self.query_id.is_some();
+        while goes_on && self.client.job().is_some_and(|job| job.is_open()) {
+            self.env().sleep(MEASURE_EVERY).await;
+        }
+    }
+
+    async fn keep_measuring<Never>(&self) -> Never {
+        let pause = self.limits.most_bytes.map_or(MEASURE_EVERY, |_| MEASURE_LIMITED_EVERY);
+        loop {
+            self.env().sleep(pause).await;
+            let scanned = Box::pin(self.client.look()).await;
+            if let Some(job) = self.client.job() {
+                job.refresh().await;
+            }
+            self.registration.note(self.measure(scanned));
+            self.is_within_bytes();
+        }
+    }
+
+    /// Ends what is left of a statement that is no longer at work here, and tells its client.
+    async fn stop(&self, cause: Error) {
+        let Engine { tables, swarm, .. } = &self.engine;
+        self.drop_rows();
+        if let Some(job) = self.client.job() {
+            self.env().timeout(CANCEL_PATIENCE, job.cancel()).await;
+        }
+        // It may be a write that has been sent before, even if it has yet to be parsed. Only the ledger can bar that.
+        let of_write = self.query_id.as_ref().filter(|id| !id.starts_with(READERS_PREFIX));
+        let (verdict, ending) = match OptionFuture::from(of_write.map(|id| tables.cancel(id))).await
+        {
+            Some(Ok(Some(Standing::Done))) => {
+                let message =
+                    "it has been applied already; send it again with its id for the answer";
+                (Error::new(ErrorKind::Unavailable, message), JobState::Succeeded)
+            }
+            Some(Err(error)) => {
+                let message =
+                    format!("{cause}, but another attempt under its id may be applied: {error}");
+                (Error::new(ErrorKind::Unavailable, message), JobState::Failed)
+            }
+            _ => (cause, JobState::Cancelled),
+        };
+        self.registration.end(ending);
+        self.state.change(|it| it.verdict = Some(verdict));
+        if let Some((swarm, id)) = swarm.as_ref().zip(self.query_id.as_ref()) {
+            swarm.jobs.cancel(id).await.ok();
+        }
+    }
+}
+
+impl Overseer for Oversight {
+    fn allows_commit(&self) -> bool {
+        self.is_within_bytes();
+        self.state.change(|it| {
+            // What has begun to be applied must be finished.
+            let is_allowed = it.cause.is_none() || it.commits > 0;
+            it.commits += usize::from(is_allowed);
+            is_allowed
+        })
+    }
+
+    fn note_turned_down(&self) {
+        self.state.change(|it| it.commits -= 1);
+    }
+
+    fn note_to_rewrite(&self, bytes: u64) {
+        self.state.change(|it| it.to_rewrite = it.read_in_node + bytes);
+    }
+
+    fn note_read(&self, bytes: u64) {
+        self.state.change(|it| it.read_in_node += bytes);
+    }
+}
