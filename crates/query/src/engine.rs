@@ -36,6 +36,7 @@ use crate::packer::{self, Packer};
 use crate::plan::{DiscardSummary, Planned};
 use crate::planning::Plan;
 use crate::read_ahead::Meanwhile;
+use crate::referrals::Referrals;
 use crate::request::{Answer, Request};
 use crate::retry::{Attempt, Preparation};
 use crate::worker::{Client, Launcher, Permit, Session, Worker};
@@ -60,6 +61,7 @@ pub struct Engine {
     search_above: SearchAbove,
     pub(crate) swarm: Option<Arc<Swarm>>,
     pub(crate) register: Register,
+    referrals: Arc<Referrals>,
     failed_rewrites: Arc<AtomicU64>,
 }
 
@@ -88,9 +90,11 @@ impl Engine {
         tables.summarise_with(Arc::new(summary::Builder));
         let restorer = Arc::new(Restorer::start(tables.clone(), bucket.env()));
         worker.restore_with(&restorer);
+        let register = Register::start(tables.member().clone());
         Engine {
             restorer,
-            register: Register::start(tables.member().clone()),
+            referrals: Arc::new(Referrals::new(bucket.env().clone(), register.clone())),
+            register,
             buffers: Buffers::new(bucket.env().clone(), memory),
             tables,
             bucket,
@@ -215,7 +219,14 @@ impl Engine {
         attempt.reads_summaries = !request.without_summaries;
         loop {
             let run = |permit| self.attempt(&request, &rewrites, attempt.is_first, long, permit);
-            let error = match client.serve(attempt.class, &request.sql, run).await {
+            let outcome = tokio::select! {
+                biased;
+                outcome = client.serve(attempt.class, &request.sql, run) => outcome,
+                busy = self.referrals.until_better_elsewhere(&request, &client), if attempt.is_first => {
+                    return Err(busy);
+                }
+            };
+            let error = match outcome {
                 Ok(answer) => return Ok(self.noting_failed_rewrites(answer, &rewrites)),
                 Err(error) => rewrites.blame_size(error),
             };

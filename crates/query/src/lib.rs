@@ -26,6 +26,7 @@ mod planning;
 mod progress;
 mod query;
 mod read_ahead;
+mod referrals;
 mod request;
 mod retry;
 mod views;

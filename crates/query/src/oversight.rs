@@ -12,6 +12,7 @@ use std::time::Duration;
 use apiary_bucket::{Env, Moment, Watched};
 use apiary_exec::error::{Error, ErrorKind, Result};
 use apiary_exec::runtime::Rows;
+use apiary_exec::runtime::rewrites::Rewrites;
 use apiary_swarm::jobs::JobState;
 use apiary_swarm::running::{Measure, READERS_PREFIX, Registration, Viewer};
 use apiary_table::{Overseer, Standing, overseen};
@@ -117,14 +118,16 @@ pub(crate) async fn oversee(
 }
 
 impl Engine {
-    /// Does the `work` of a statement that a door carries out itself, such as `COPY`, so that it is listed and can be stopped.
+    /// Does the `work` of a write that a door carries out itself, such as `COPY`, so that it is listed and can be stopped.
     pub async fn oversee_own<T, E: From<Error>>(
         &self,
         sender: &Sender,
         sql: &str,
         work: impl Future<Output = std::result::Result<T, E>>,
     ) -> std::result::Result<T, E> {
-        let client = Client::new(self.worker.clone(), Default::default());
+        let rewrites = Rewrites::default();
+        rewrites.note_write();
+        let client = Client::with_rewrites(self.worker.clone(), Default::default(), rewrites);
         let attendance = self.attend_to(sender, (sql, None), &client);
         let outcome = attendance.0.unless_stopped(async { Ok(work.await) }).await?;
         attendance.0.end(if outcome.is_ok() { JobState::Succeeded } else { JobState::Failed });
@@ -306,6 +309,10 @@ impl Oversight {
 
 impl Overseer for Oversight {
     fn allows_commit(&self) -> bool {
+        // A query may finish what a dead writer has left, and can be stopped all the same.
+        if !self.client.is_of_a_write() {
+            return true;
+        }
         self.is_within_bytes();
         self.state.change(|it| {
             // What has begun to be applied must be finished.
@@ -316,7 +323,7 @@ impl Overseer for Oversight {
     }
 
     fn note_turned_down(&self) {
-        self.state.change(|it| it.commits -= 1);
+        self.state.change(|it| it.commits = it.commits.saturating_sub(1));
     }
 
     fn note_to_rewrite(&self, bytes: u64) {

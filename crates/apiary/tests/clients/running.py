@@ -3,8 +3,9 @@
 import json
 import time
 import unittest
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
+from contextlib import contextmanager
 from typing import Any
 
 import psycopg
@@ -39,8 +40,13 @@ def listed(secret: str = ADMIN) -> list[Row]:
     return ask(secret, "SELECT * FROM system.queries")
 
 
-def log_in(secret: str, node: int = 0) -> psycopg.Connection:
-    return psycopg.connect(f"postgresql://me@{NODES[node]['postgres']}/apiary", password=secret, autocommit=True)
+@contextmanager
+def log_in(secret: str, node: int = 0) -> Iterator[psycopg.Connection]:
+    with psycopg.connect(f"postgresql://me@{NODES[node]['postgres']}/apiary", password=secret, autocommit=True) as link:
+        try:
+            yield link
+        finally:
+            link.cancel()
 
 
 def running_queries(node: int) -> float:
@@ -63,14 +69,16 @@ class Running(unittest.TestCase):
         return pool.submit(work, *arguments)
 
     def tearDown(self) -> None:
+        for row in listed():
+            self.addCleanup(http, ADMIN, f"queries/{row['id']}", method="DELETE")
         eventually(lambda: not listed())
         eventually(lambda: not any(running_queries(node) for node in range(len(URLS))))
 
     def test_an_admin_finds_a_runaway_join_from_postgres_and_stops_it_everywhere(self) -> None:
         with log_in(ANNA) as anna, log_in(ADMIN, 1) as admin, log_in(BEN, 1) as ben:
-            runaway = self.begin(anna.execute, f"{FORGOTTEN_CONDITION} -- {ANNA}")
+            runaway = self.begin(anna.execute, f"{FORGOTTEN_CONDITION} AND '{ANNA}' > ''")
             [row] = eventually(lambda: [it for it in listed() if it["read_bytes"] and it["progress"] is not None])
-            text = f"{FORGOTTEN_CONDITION} -- apiary_..."
+            text = f"{FORGOTTEN_CONDITION} AND 'apiary_...' > ''"
             self.assertEqual((row["token"], row["query"], row["door"]), ("anna", text, "postgres"))
             self.assertGreaterEqual(row["seconds"], 2)
             self.assertTrue(running_queries(0))
@@ -105,7 +113,7 @@ class Running(unittest.TestCase):
             bens = self.begin(ben.execute, f"SELECT version(), ({ENDLESS})")
             eventually(lambda: len(listed()) == 2)
             hidden = "SELECT 1 FROM pg_stat_activity WHERE pg_cancel_backend(pid)"
-            self.assertRaises(errors.FeatureNotSupported, admin.execute, hidden)
+            self.assertRaisesRegex(errors.FeatureNotSupported, "whole column", admin.execute, hidden)
             first = "SELECT usename, pg_cancel_backend(pid) FROM pg_stat_activity ORDER BY usename LIMIT 1"
             for name, sent, left in [("anna", annas, ["ben"]), ("ben", bens, [])]:
                 self.assertEqual(admin.execute(first).fetchall(), [(name, True)])

@@ -12,6 +12,7 @@ use datafusion::sql::sqlparser::ast::{
 };
 
 use super::absences::{column_name, last_part};
+use super::activity;
 use super::tables::STANDARD_VIEWS;
 
 /// In Postgres these hold a function's oid and show its name. The library has only the name, or `-` for none.
@@ -71,6 +72,13 @@ impl VisitorMut for Respell {
                 columns: Vec::new(),
                 at: None,
             });
+        }
+        // The library finds the schema of its own tables only.
+        if let TableFactor::Table { name, .. } = factor
+            && name.0.len() == 1
+            && last_part(name).eq_ignore_ascii_case(activity::TABLE)
+        {
+            *name = ObjectName::from(vec![Ident::new(PG_CATALOG), Ident::new(activity::TABLE)]);
         }
         ControlFlow::Continue(())
     }

@@ -42,6 +42,8 @@ struct State {
     /// When it arrived, if its worker has died within the time that it may wait. The next worker goes on counting.
     interrupted_wait: Option<Moment>,
     now: Option<DateTime<Utc>>,
+    /// Since when it has waited for a place to start in, if it does.
+    queued_since: Option<Moment>,
     /// The last job that it has waited for.
     job: Option<Gauge>,
 }
@@ -92,6 +94,10 @@ impl Client {
 
     pub(crate) fn is_of_a_write(&self) -> bool {
         self.0.rewrites.is_write()
+    }
+
+    pub(crate) fn queued_since(&self) -> Option<Moment> {
+        self.0.state.lock().queued_since
     }
 
     pub(crate) fn note_job(&self, job: Gauge) {
@@ -248,7 +254,10 @@ impl Client {
             class => Queue::Class(class),
         };
         loop {
+            let is_to_start = matches!(queue, Queue::Statement { .. } | Queue::Again(Some(_)));
+            self.0.state.lock().queued_since = is_to_start.then_some(arrived);
             let permit = self.admit_since(arrived, queue, true).await?;
+            self.0.state.lock().queued_since = None;
             let (position, class) = (permit.granted.position.clone(), permit.class());
             match Box::pin(attempt(permit)).await {
                 Err(error) if error.is_cut_short() && class == Class::Light => {}

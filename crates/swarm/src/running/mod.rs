@@ -133,6 +133,13 @@ impl Register {
         Ok(self.all().await?.into_iter().map(|it| viewer.view_of(it)).collect())
     }
 
+    /// Whether over half of the other nodes have no long statement. That takes one listing.
+    pub async fn are_most_others_idle(&self) -> Result<bool> {
+        let member = &self.shared.member;
+        let others = member.roster().alive().count().saturating_sub(1);
+        Ok(page::others_with_pages(member).await?.len() * 2 < others)
+    }
+
     /// What is known of the statements of `node`. Some may have been stopped a moment ago.
     pub async fn of_node(&self, node: NodeId) -> Result<Vec<Statement>> {
         if node == self.shared.node() {

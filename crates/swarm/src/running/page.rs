@@ -139,12 +139,17 @@ pub(super) async fn read(member: &Member, node: NodeId) -> Result<Option<Page>> 
     Ok(page)
 }
 
-/// What is on the pages of all other nodes.
-pub(super) async fn read_others(member: &Member) -> Result<Vec<Statement>> {
+/// The other nodes that may have a page.
+pub(super) async fn others_with_pages(member: &Member) -> Result<Vec<NodeId>> {
     let (bucket, this_node) = (member.bucket(), member.lease().node());
     let mut lines = bucket.list(PAGES).await?;
     lines.retain(|it| age(bucket, it.last_modified) < silence(bucket) + STALEST_LISTING);
-    let nodes = Vec::from_iter(lines.iter().filter_map(node_of_page).filter(|it| *it != this_node));
+    Ok(lines.iter().filter_map(node_of_page).filter(|it| *it != this_node).collect())
+}
+
+/// What is on those pages.
+pub(super) async fn read_others(member: &Member) -> Result<Vec<Statement>> {
+    let nodes = others_with_pages(member).await?;
     let pages = stream::iter(nodes).map(|node| read(member, node)).buffered(CONCURRENT_READS);
     let pages: Vec<_> = pages.try_collect().await?;
     Ok(pages.into_iter().flatten().flat_map(|it| it.statements).collect())

@@ -320,8 +320,11 @@ impl Session {
                 let (node, sender) = (self.login.node.clone(), self.sender());
                 let (text, copy) =
                     (format!("COPY {} FROM STDIN", target.table), self.copy_in(&target, &options));
-                let rows = node.engine.oversee_own(&sender, &text, Box::pin(copy)).await?;
-                return Ok(Some(format!("COPY {rows}")));
+                let rows = node.engine.oversee_own(&sender, &text, Box::pin(copy)).await;
+                if rows.as_ref().is_err_and(Error::is_of_a_stop) {
+                    self.note_commit_barred();
+                }
+                return Ok(Some(format!("COPY {}", rows?)));
             }
             Command::CopyOut(options) => {
                 let cursor = Cursor { idle: None, ..self.ask(portal).await? };

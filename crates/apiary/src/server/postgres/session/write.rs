@@ -72,9 +72,16 @@ impl Session {
 
     async fn execute_write(&mut self, request: Request) -> Result<Answer> {
         let outcome = self.login.node.engine.execute(request).await;
-        // Unlike this connection's own cancel, the engine's is certain to have applied nothing.
-        self.is_committing &= !outcome.as_ref().is_err_and(|it| it.kind() == ErrorKind::Cancelled);
+        if outcome.as_ref().is_err_and(|it| it.kind() == ErrorKind::Cancelled) {
+            self.note_commit_barred();
+        }
         Ok(outcome?)
+    }
+
+    /// Unlike this connection's own cancel, one by the engine is certain to have applied nothing.
+    pub(super) fn note_commit_barred(&mut self) {
+        self.is_committing = false;
+        self.needs_outcome.store(false, Relaxed);
     }
 
     /// The columns of the `RETURNING` of `sql`. If it has been committed under its id, they are those that it had then.
