@@ -20,6 +20,7 @@ use apiary_planner::summary;
 use apiary_planner::summary::restorer::Restorer;
 use apiary_swarm::Member;
 use apiary_swarm::jobs::{Handle, Jobs, Runner as JobRunner};
+use apiary_swarm::running::Register;
 use apiary_table::{Memory, Tables};
 use apiary_upkeep::packs::Courier;
 use apiary_upkeep::partials::{Limits, Partials};
@@ -31,10 +32,12 @@ use futures::{FutureExt, StreamExt};
 use crate::distributed::swarm::{
     LongQuery, Quarantine, ShortAnswer, Spreading, Swarm, outlasted_if_gone,
 };
+use crate::oversight::oversee;
 use crate::packer::{self, Packer};
 use crate::plan::{DiscardSummary, Planned};
 use crate::planning::Plan;
 use crate::read_ahead::Meanwhile;
+use crate::referrals::Referrals;
 use crate::request::{Answer, Request};
 use crate::retry::{Attempt, Preparation};
 use crate::worker::{Client, Launcher, Permit, Session, Worker};
@@ -59,6 +62,8 @@ pub struct Engine {
     keeping: Keeping,
     search_above: SearchAbove,
     pub(crate) swarm: Option<Arc<Swarm>>,
+    pub(crate) register: Register,
+    referrals: Arc<Referrals>,
     failed_rewrites: Arc<AtomicU64>,
 }
 
@@ -87,9 +92,12 @@ impl Engine {
         tables.summarise_with(Arc::new(summary::Builder));
         let restorer = Arc::new(Restorer::start(tables.clone(), bucket.env()));
         worker.restore_with(&restorer);
+        let register = Register::start(tables.member().clone());
         Engine {
             restorer,
             courier: Arc::default(),
+            referrals: Arc::new(Referrals::new(bucket.env().clone(), register.clone())),
+            register,
             buffers: Buffers::new(bucket.env().clone(), memory),
             tables,
             bucket,
@@ -192,17 +200,36 @@ impl Engine {
 
     pub(crate) async fn execute_with(
         &self,
-        mut request: Request,
+        request: Request,
         rewrites: Rewrites,
         long: Option<&LongQuery>,
     ) -> Result<Answer> {
         let client =
             Client::with_rewrites(self.worker.clone(), request.account.clone(), rewrites.clone());
+        let attendance = self.attend(&request, &client);
+        let attempts = Box::pin(self.make_attempts(request, rewrites, long, client));
+        oversee(attendance, attempts).await
+    }
+
+    async fn make_attempts(
+        &self,
+        mut request: Request,
+        rewrites: Rewrites,
+        long: Option<&LongQuery>,
+        client: Client,
+    ) -> Result<Answer> {
         let mut attempt = Attempt::FIRST;
         attempt.reads_summaries = !request.without_summaries;
         loop {
             let run = |permit| self.attempt(&request, &rewrites, attempt.is_first, long, permit);
-            let error = match client.serve(attempt.class, &request.sql, run).await {
+            let outcome = tokio::select! {
+                biased;
+                outcome = client.serve(attempt.class, &request.sql, run) => outcome,
+                busy = self.referrals.until_better_elsewhere(&request, &client), if attempt.is_first => {
+                    return Err(busy);
+                }
+            };
+            let error = match outcome {
                 Ok(answer) => return Ok(self.noting_failed_rewrites(answer, &rewrites)),
                 Err(error) => rewrites.blame_size(error),
             };
@@ -275,7 +302,10 @@ impl Engine {
         permit.client().set_now(request.now());
         let statement = permit.parse(&request.sql).await?;
         request.scope.require(statement.scope())?;
-        let statement = request.in_its_transaction(statement, rewrites).await?;
+        let mut statement = request.in_its_transaction(statement, rewrites).await?;
+        if let Some((source, sender)) = statement.source_mut().zip(request.sender.as_ref()) {
+            source.needs.running = Some((self.register.clone(), sender.viewer.clone()));
+        }
         match statement {
             Statement::Query(source) => {
                 // The snapshots' last check against the ledger is made while the query runs.
@@ -407,6 +437,11 @@ impl Engine {
 
     fn local(&self) -> &Resources {
         self.local.as_ref().expect("the engine's statements run in this process")
+    }
+
+    /// The statements that are running, on any node.
+    pub fn register(&self) -> &Register {
+        &self.register
     }
 
     /// Packs are read and merged as heavy work of this engine.

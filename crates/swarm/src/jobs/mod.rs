@@ -37,6 +37,7 @@ mod budget;
 mod dormancy;
 mod driver;
 pub(crate) mod garbage;
+mod gauge;
 mod helpers;
 mod holders;
 mod job;
@@ -92,6 +93,7 @@ use crate::{Member, Node, NodeId};
 
 pub use self::budget::PROMISE;
 pub use self::garbage::pins;
+pub use self::gauge::Gauge;
 pub use self::job::{Failure, Input, Kind, Spec, Stage, TaskId};
 pub use self::keys::AnswerSlot;
 pub use self::last_step::LastStep;
@@ -189,6 +191,11 @@ pub trait Plan: Any + Send + Sync {
     /// Where the time of this node's tasks has gone so far.
     fn usage(&self) -> Usage {
         Usage::default()
+    }
+
+    /// The bytes of data that the job has read on all nodes, as far as these `results` of some of its tasks tell.
+    fn read_bytes(&self, _results: &Results) -> u64 {
+        0
     }
 
     /// A clock that runs while this node's processors work for anything but this job.

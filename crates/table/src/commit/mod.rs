@@ -56,6 +56,7 @@ mod loss_check;
 #[cfg(test)]
 mod model;
 mod overlaps;
+pub(crate) mod overseer;
 mod polling_rate;
 mod post_commit_work;
 mod posting;
