@@ -169,6 +169,7 @@ paths:
           description: With the same key, the same body is applied once, and another body is refused.
           schema: {type: string, minLength: 1, maxLength: 1024}
         - $ref: "#/components/parameters/Encoding"
+        - $ref: "#/components/parameters/FirstSent"
         - {name: unless-loaded, in: query, description: "The name of the body's file. Only the rows that the table has not had of it are added. The answer is 409 if there are none, or if the file has been edited.", schema: {type: string}}
         - {name: again, in: query, description: "The name of the body's file, all of whose rows are added and remembered.", schema: {type: string}}
         - {name: load, in: query, description: "For `apiary load`. The record that is committed with the rows.", schema: {type: string}}
@@ -301,6 +302,8 @@ paths:
           description: With the same key, the same lines count once even if they have no timestamps.
           schema: {type: string, minLength: 1, maxLength: 1024}
         - $ref: "#/components/parameters/Encoding"
+        - $ref: "#/components/parameters/FirstSent"
+        - {name: Apiary-Arrived, in: header, description: The time for lines that have none., schema: {type: string, format: date-time}}
       requestBody:
         required: true
         content:
@@ -416,6 +419,50 @@ paths:
           content:
             application/json:
               schema: {type: object, required: [forgotten], properties: {forgotten: {type: boolean}}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/forwarders:
+    get:
+      operationId: listForwarders
+      summary: See the backlog that each forwarder last reported
+      responses:
+        "200":
+          description: Those of the last 30 days, up to 1,000.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [forwarders]
+                properties:
+                  forwarders: {type: array, items: {$ref: "#/components/schemas/Forwarder"}}
+        default: {$ref: "#/components/responses/Error"}
+    post:
+      operationId: reportBacklog
+      summary: For `apiary forward`, with write scope
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/Forwarder"}
+            example: {name: shed-1, backlog: {bytes: 4096, age_seconds: 3, set_aside: 0, set_aside_bytes: 0, limit_bytes: 65536}}
+      responses:
+        "200":
+          description: It is noted.
+          content:
+            application/json: {}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/time:
+    get:
+      operationId: getTime
+      summary: Read the store's clock, to within about two seconds, even while the store is away
+      security: []
+      responses:
+        "200":
+          description: The time.
+          content:
+            application/json:
+              schema: {type: object, required: [time], properties: {time: {type: string, format: date-time}}}
         default: {$ref: "#/components/responses/Error"}
 
   /v1/bill:
@@ -541,12 +588,27 @@ components:
       required: true
       schema: {type: string, pattern: "^[A-Za-z][A-Za-z0-9_-]{0,63}$"}
       example: readings
+    FirstSent:
+      name: Apiary-First-Sent
+      in: header
+      description: When a batch whose outcome is unknown was first sent. If the table may have forgotten its key, rows get 409, and lines replace no value.
+      schema: {type: string, format: date-time}
     Encoding:
       name: Content-Encoding
       in: header
       schema: {enum: [gzip, zstd, identity]}
 
   schemas:
+    Forwarder:
+      type: object
+      required: [name, backlog]
+      properties:
+        name: {type: string, maxLength: 64}
+        last_heard: {type: string, format: date-time, readOnly: true}
+        backlog:
+          type: object
+          required: [bytes, age_seconds, set_aside, set_aside_bytes, limit_bytes]
+          additionalProperties: {type: integer}
     LoadRecord:
       type: object
       required: [file, key_prefix, batch_bytes, batches, rows, is_complete]

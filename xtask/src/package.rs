@@ -72,6 +72,8 @@ pub fn lay_out(binary: &Path, folder: &Path) -> Result<()> {
         ("apiary-setup", PROGRAM),
         ("apiary.service", DATA),
         ("apiary.env", DATA),
+        ("apiary-forward.service", DATA),
+        ("apiary-forward.env", DATA),
     ];
     files.into_iter().try_for_each(|(name, mode)| copy(&deploy(name), &folder.join(name), mode))
 }
@@ -93,12 +95,14 @@ pub fn deb(binary: &Path, out: &Path) -> Result<PathBuf> {
     let (arch, size_kib) = (arch.debian_name(), fs::metadata(binary)?.len() >> 10);
     let name = format!("apiary_{VERSION}_{arch}");
     let (root, file) = (empty_folder(out.join(&name))?, out.join(format!("{name}.deb")));
-    let unit = "lib/systemd/system/apiary.service";
+    let units = ["lib/systemd/system/apiary.service", "lib/systemd/system/apiary-forward.service"];
     for (from, to, mode) in [
         (binary.to_owned(), "usr/bin/apiary", PROGRAM),
         (deploy("apiary-setup"), "usr/bin/apiary-setup", PROGRAM),
         (deploy("apiary.env"), "usr/share/apiary/apiary.env", DATA),
-        (deploy("apiary.service"), unit, DATA),
+        (deploy("apiary-forward.env"), "usr/share/apiary/apiary-forward.env", DATA),
+        (deploy("apiary.service"), units[0], DATA),
+        (deploy("apiary-forward.service"), units[1], DATA),
         (workspace_root().join("LICENSE"), "usr/share/doc/apiary/copyright", DATA),
         (deploy("debian/postinst"), "DEBIAN/postinst", PROGRAM),
         (deploy("debian/prerm"), "DEBIAN/prerm", PROGRAM),
@@ -106,10 +110,9 @@ pub fn deb(binary: &Path, out: &Path) -> Result<PathBuf> {
     ] {
         copy(&from, &root.join(to), mode)?;
     }
-    fs::write(
-        root.join(unit),
-        fs::read_to_string(root.join(unit))?.replace("/usr/local/bin/", "/usr/bin/"),
-    )?;
+    for unit in units.map(|it| root.join(it)) {
+        fs::write(&unit, fs::read_to_string(&unit)?.replace("/usr/local/bin/", "/usr/bin/"))?;
+    }
     let control = format!(
         "Package: apiary\n\
          Version: {VERSION}\n\

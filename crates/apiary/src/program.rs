@@ -25,6 +25,8 @@ static VERSION: LazyLock<String> = LazyLock::new(|| {
 enum Command {
     /// Run a node.
     Node(server::Options),
+    /// Keep readings on disk until the swarm has them.
+    Forward(server::forward::Options),
     /// Run SQL, or open a shell.
     Sql(sql::Options),
     /// Append files to a table.
@@ -69,6 +71,7 @@ enum Command {
 pub fn run(build: Build) -> ExitCode {
     let outcome = match Command::parse() {
         Command::Node(options) => server::run(options, build),
+        Command::Forward(options) => server::forward::run(options),
         Command::Sql(options) => cli::block_on(sql::run(options)),
         Command::Load(options) => cli::block_on(load::run(*options)),
         Command::Status(options) => cli::block_on(status::run(options)),

@@ -3,6 +3,8 @@
 //! Every statement has an id and every batch a key, so a call whose outcome is unknown is simply
 //! sent again, to the next node, until some node gives an outcome.
 
+mod forwarding;
+
 use std::io::{BufReader, Read, Seek, Write};
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -25,6 +27,7 @@ use serde::de::DeserializeOwned;
 use serde_json::json;
 use tempfile::SpooledTempFile;
 
+pub(crate) use self::forwarding::Uplink;
 use super::split::MustGoOn;
 use crate::formats::decode::{CsvOptions, Encoding, Format};
 use crate::formats::encode::{self, Encoder};
@@ -58,10 +61,10 @@ pub(super) struct Nodes {
 
 /// How a client and a node come to trust each other.
 #[derive(Debug, Clone, clap::Args)]
-pub(super) struct Credentials {
+pub(crate) struct Credentials {
     /// A token from `apiary token create`. Prefer the variable: others can see a flag.
     #[arg(long, env = "APIARY_TOKEN", hide_env_values = true)]
-    token: Option<Secret>,
+    pub(crate) token: Option<Secret>,
 
     /// A PEM file of the authority that signed the nodes' certificates, if the system lacks it.
     #[arg(long, env = "APIARY_CA_CERT", value_name = "FILE")]
@@ -85,7 +88,7 @@ impl Credentials {
     }
 }
 
-pub(super) fn parse_url(text: &str) -> Result<Url, String> {
+pub(crate) fn parse_url(text: &str) -> Result<Url, String> {
     let text = if text.contains("://") { text.to_owned() } else { format!("http://{text}") };
     let url = Url::parse(&text).map_err(|error| error.to_string())?;
     match url.scheme() {
@@ -97,7 +100,15 @@ pub(super) fn parse_url(text: &str) -> Result<Url, String> {
 /// The token may not do what was asked.
 #[derive(Debug, thiserror::Error)]
 #[error("{0}")]
-pub(super) struct Forbidden(String);
+pub(super) struct Forbidden(anyhow::Error);
+
+/// A node, and not some proxy before it, has answered with an error.
+#[derive(Debug, thiserror::Error)]
+#[error("{message}")]
+struct Answered {
+    status: StatusCode,
+    message: String,
+}
 
 /// How one attempt went wrong.
 enum Failure {
@@ -456,7 +467,7 @@ async fn send(request: RequestBuilder) -> Result<Response, Failure> {
     }
     let retry_after = header(&response, RETRY_AFTER.as_str()).and_then(|text| text.parse().ok());
     let error = match serde_json::from_slice::<Body>(&response.bytes().await?) {
-        Ok(body) => anyhow::Error::msg(body.error.message),
+        Ok(body) => Answered { status, message: body.error.message }.into(),
         Err(_) => anyhow::anyhow!("the answer was {status}"),
     };
     match status {
@@ -467,7 +478,7 @@ async fn send(request: RequestBuilder) -> Result<Response, Failure> {
             let retry_after = retry_after.map_or(RETRY_PAUSE, Duration::from_secs);
             Err(Failure::Passing { error, retry_after })
         }
-        StatusCode::FORBIDDEN => Err(Failure::Final(Forbidden(error.to_string()).into())),
+        StatusCode::FORBIDDEN => Err(Failure::Final(Forbidden(error).into())),
         _ => Err(Failure::Final(error)),
     }
 }

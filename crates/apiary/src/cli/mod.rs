@@ -3,7 +3,7 @@
 pub mod backup;
 pub mod bucket_id;
 pub mod check;
-mod client;
+pub(crate) mod client;
 pub mod demo;
 pub mod gaps;
 pub mod load;

@@ -43,18 +43,25 @@ impl Metrics {
 
     /// Everything in Prometheus's text format.
     pub(super) fn render(&self, node: Option<&Node>) -> String {
+        self.render_with(|page| {
+            page.gauge("apiary_serving", "1 if this node serves.", node.is_some());
+            if let Some(node) = node {
+                page.describe(node);
+            }
+        })
+    }
+
+    /// The counts of requests, and what `describe` adds.
+    pub(super) fn render_with(&self, describe: impl FnOnce(&Page)) -> String {
         let page = Page(Registry::new());
         page.add(self.requests.clone());
         page.add(self.waits.clone());
-        page.gauge("apiary_serving", "1 if this node serves.", node.is_some());
-        if let Some(node) = node {
-            page.describe(node);
-        }
+        describe(&page);
         TextEncoder::new().encode_to_string(&page.0.gather()).expect(WELL_FORMED)
     }
 }
 
-struct Page(Registry);
+pub(super) struct Page(Registry);
 
 impl Page {
     fn describe(&self, node: &Node) {
@@ -121,7 +128,7 @@ impl Page {
         }
     }
 
-    fn gauge(&self, name: &str, help: &str, value: impl TryInto<i64>) {
+    pub(super) fn gauge(&self, name: &str, help: &str, value: impl TryInto<i64>) {
         let gauge = IntGauge::new(name, help).expect(WELL_FORMED);
         gauge.set(value.try_into().unwrap_or(i64::MAX));
         self.add(gauge);

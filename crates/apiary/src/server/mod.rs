@@ -13,6 +13,7 @@ mod acknowledged;
 mod alerts;
 pub mod doctor;
 pub(crate) mod expected;
+pub mod forward;
 pub(crate) mod gate;
 mod host;
 mod http;

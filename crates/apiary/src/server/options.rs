@@ -143,7 +143,7 @@ fn keeping() -> impl TypedValueParser<Value = Keeping> {
 }
 
 /// Every node reads the roster, which holds the site of every other.
-fn parse_name(text: &str) -> Result<String, String> {
+pub(super) fn parse_name(text: &str) -> Result<String, String> {
     if text.is_empty() || text.len() > 64 || text.contains(char::is_control) {
         return Err("expected a name of 1 to 64 bytes, without control characters".to_owned());
     }

@@ -1,6 +1,6 @@
 """Runs Home Assistant's core with only its InfluxDB integration, set up as in docs/recipes.md, and three sensors.
 
-The arguments are the URL of a node, and a folder for Home Assistant's settings.
+The arguments are the URL of a forwarder, and a folder for Home Assistant's settings.
 """
 
 import asyncio

@@ -50,6 +50,16 @@ async fn run_with(rig: &Rig, tests: &str, programs: &[(&str, PathBuf)]) {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_forwarder_keeps_batches_until_a_node_has_them() {
+    run(&start(1, Profile::DIRECT, &[]).await, "forwarding.Queue").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_forwarder_lets_in_no_more_than_its_token_allows() {
+    run(&start(1, Profile::DIRECT, &[]).await, "forwarding.Tokens").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn the_influx_client_writes_points() {
     run(&start(2, Profile::DIRECT, &[]).await, "line_protocol.Points").await;
 }

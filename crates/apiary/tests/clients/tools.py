@@ -19,6 +19,7 @@ from influxdb_client import InfluxDBClient
 from psycopg import errors
 
 from cluster import CLUSTER, NODES, ROOT, URLS, call, eventually, sql
+from forwarding import Forwarder
 from postgres import NOON, PSQLS, address, connect, psql
 
 
@@ -165,15 +166,14 @@ class Agents(unittest.TestCase):
         # The node's loopback address is this cluster's own, so the port is free.
         broker, config = NODES[0]["postgres"].split(":")[0] + ":11883", Path(CLUSTER["dir"]) / "recipes.conf"
         inputs = "".join(re.findall(r"```toml\n(.*?)```", (ROOT / "docs/recipes.md").read_text(), re.DOTALL))
+        inputs = inputs.replace("[agent]", '[agent]\nflush_interval = "1s"').replace("${APIARY_TOKEN}", "any")
+        inputs = inputs.replace("/var/lib/telegraf/buffer", CLUSTER["dir"]).replace("http://127.0.0.1:8086", Forwarder(self).url)
         # A second output never takes a reading, as the only one does not in an outage. The first shows what Telegraf has read.
         away = self.enterContext(ThreadingHTTPServer(("127.0.0.1", 0), Away))
         threading.Thread(target=away.serve_forever, daemon=True).start()
         self.addCleanup(away.shutdown)
         config.write_text(f"""
-            agent = {{ omit_hostname = true, flush_interval = "1s" }}
             {inputs.replace("127.0.0.1:1883", broker)}
-            [[outputs.influxdb_v2]]
-            urls = ["{URLS[0]}"]
             [[outputs.influxdb_v2]]
             urls = ["http://127.0.0.1:{away.server_port}"]
         """)
@@ -286,7 +286,7 @@ class Agents(unittest.TestCase):
 
     def test_home_assistant_makes_a_table_for_each_unit(self) -> None:
         # Without -I, the influxdb.py of this folder would hide the package.
-        self.start(os.environ["HOME_ASSISTANT"], "-I", "home_assistant.py", URLS[0], CLUSTER["dir"])
+        self.start(os.environ["HOME_ASSISTANT"], "-I", "home_assistant.py", Forwarder(self).url, CLUSTER["dir"])
         found = [first_rows(table, "DISTINCT entity_id, value") for table in ("degc", "percent", "w_m2")]
         self.assertEqual(found, [[("air", 3.5)], [("damp", 80)], [("sun", 400)]])
 

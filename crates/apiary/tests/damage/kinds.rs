@@ -108,6 +108,7 @@ pub(crate) const KINDS: &[Kind] = &[
     kind("hints/_swarm/board", "hints/_swarm/board", Planted("1"), CostsOnlyTime),
     kind("hints/_swarm/silent-<i>", "hints/_swarm/silent-0", Planted("{}"), CostsOnlyTime),
     kind("hints/_swarm/unsettled/<hash>", "hints/_swarm/unsettled/aa", Planted("{}"), CostsOnlyTime),
+    kind("hints/_swarm/forwarders/<hash>", "hints/_swarm/forwarders/aa", Planted("{}"), CostsOnlyTime),
     kind("hints/_swarm/laggards", "hints/_swarm/laggards", Planted("{}"), CostsOnlyTime),
     kind("jobs/KEY/job", "jobs/*/job", Last, IsAnErrorUnlessLost),
     kind("jobs/KEY/job.copy", "jobs/*/job.copy", All, CostsOnlyTime),

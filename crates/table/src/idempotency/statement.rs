@@ -29,6 +29,7 @@ use std::collections::BTreeSet;
 
 use apiary_bucket::{Claim, checksum};
 use apiary_swarm::STATEMENTS;
+use chrono::{DateTime, TimeDelta, Utc};
 use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 
@@ -307,6 +308,18 @@ impl Tables {
             }
         }
         table.ack_of(key.for_table(name, state.first_id())?).await
+    }
+
+    /// Whether the table may have let go of a key that it was given after `time`, by the store's clock.
+    /// Keys are dropped only when others are sealed, so a table that nobody writes to forgets none.
+    pub async fn may_have_forgotten(&self, name: &TableName, time: DateTime<Utc>) -> Result<bool> {
+        // For the node that told the time, and the one that dated the keys.
+        const CLOCKS_DIFFER_BY: TimeDelta = TimeDelta::seconds(5);
+        let state = self.table(name).partial_latest().await?;
+        let sealed_at = state.key_runs.iter().map(|run| run.sealed_at).max();
+        let age = sealed_at.and_then(|at| (at - time + CLOCKS_DIFFER_BY).to_std().ok());
+        let retention = state.definition.as_ref().map(|table| table.options.key_retention);
+        Ok(age.zip(retention).is_some_and(|(age, retention)| age > retention))
     }
 
     /// Whether a query may have [taken](Tables::take_id_for_query) this id. Fails if a write has it.

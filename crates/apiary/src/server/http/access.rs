@@ -84,14 +84,14 @@ pub(super) async fn scope(Extension(scope): Extension<Scope>) -> Json<Value> {
 }
 
 /// InfluxDB's clients say `Token` for `Bearer`.
-fn secret(authorization: &str) -> Option<&str> {
+pub(super) fn secret(authorization: &str) -> Option<&str> {
     let (scheme, secret) = authorization.split_once(' ')?;
     ["bearer", "token"].iter().any(|it| scheme.eq_ignore_ascii_case(it)).then(|| secret.trim())
 }
 
 /// The clients of InfluxDB 1 give a token as a password, by basic authentication or in the query. A node
 /// never asks for either, so no browser has one to send.
-fn password(request: &Request) -> Option<String> {
+pub(super) fn password(request: &Request) -> Option<String> {
     let basic = || {
         let (scheme, encoded) =
             header(request.headers(), "Authorization").ok()??.split_once(' ')?;
@@ -103,7 +103,7 @@ fn password(request: &Request) -> Option<String> {
     })
 }
 
-fn refuse_web_pages(
+pub(super) fn refuse_web_pages(
     exposure: Exposure,
     host: Option<&str>,
     origin: Option<&str>,

@@ -164,6 +164,7 @@ impl From<ingest::Error> for ApiError {
             ingest::Error::LoadedBefore(_)
             | ingest::Error::MayLack(_)
             | ingest::Error::SeemsHad
+            | ingest::Error::KeyForgotten(_)
             | ingest::Error::Overlaps(_) => ApiError::new(Code::Conflict, error),
             ingest::Error::Unfinished(_) | ingest::Error::CannotCompare(_) => {
                 ApiError::new(Code::Unavailable, error)

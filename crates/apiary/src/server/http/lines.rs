@@ -11,15 +11,15 @@ use serde::Deserialize;
 
 use super::Writing;
 use super::error::{ApiError, Code};
-use super::rows::{encoding, key};
+use super::rows::{encoding, key, time};
 use super::upload::receive;
 use crate::formats::decode::MAX_BODY_BYTES;
 use crate::formats::decode::lines::{Envelope, Precision};
+use crate::media::{ARRIVED_HEADER, FIRST_SENT_HEADER, REJECTED_HEADER};
 use crate::server::Node;
 
 /// The path of InfluxDB 1.
 pub(super) const V1_PATH: &str = "/write";
-const REJECTED_HEADER: &str = "Apiary-Rejected-Lines";
 const UNAPPLIED_HEADER: &str = "Apiary-Unapplied-Lines";
 const MOST_BUCKET_BYTES: usize = 255;
 
@@ -45,7 +45,7 @@ pub(super) struct Parameters {
 
 impl Parameters {
     /// InfluxDB 1's database and retention policy make a bucket as they do in InfluxDB 1.8.
-    fn bucket(&self) -> Result<Option<String>, ApiError> {
+    pub(super) fn bucket(&self) -> Result<Option<String>, ApiError> {
         let bucket = match (&self.bucket, &self.db, self.rp.as_deref()) {
             (None, Some(db), None | Some("" | "autogen")) => Some(db.clone()),
             (None, Some(db), Some(policy)) => Some(format!("{db}/{policy}")),
@@ -58,7 +58,7 @@ impl Parameters {
         Ok(bucket.filter(|name| !name.is_empty()))
     }
 
-    fn precision(&self, is_v1: bool) -> Result<Precision, ApiError> {
+    pub(super) fn precision(&self, is_v1: bool) -> Result<Precision, ApiError> {
         let refuse =
             |known| ApiError::new(Code::InvalidRequest, format!("precision must be {known}"));
         Ok(match (self.precision.as_deref().unwrap_or_default(), is_v1) {
@@ -109,15 +109,17 @@ async fn commit(
         bucket: parameters.bucket()?.map(Into::into),
         precision: parameters.precision(is_v1)?,
         now_micros: node.member.bucket().store_time().timestamp_micros(),
+        arrived_micros: time(headers, ARRIVED_HEADER)?.map(|it| it.timestamp_micros()),
     };
     let (encoding, key) = (encoding(headers)?, key(headers)?);
+    let first_sent = time(headers, FIRST_SENT_HEADER)?;
     let (mut body, mut reservation) = receive(node, Scope::Write, body, MAX_BODY_BYTES).await?;
     if let Some(encoding) = encoding {
         body = node.ingest.inflate(encoding, body, &mut reservation).await?;
     }
     let (bad, unapplied) = node
         .ingest
-        .write_lines(body, (envelope, is_v1), key.as_deref(), scope, reservation)
+        .write_lines(body, (envelope, is_v1), (key.as_deref(), first_sent), scope, reservation)
         .await?;
     let counts = [(REJECTED_HEADER, bad.to_string()), (UNAPPLIED_HEADER, unapplied.to_string())];
     Ok((StatusCode::NO_CONTENT, counts).into_response())

@@ -3,6 +3,8 @@
 mod access;
 mod console;
 mod error;
+pub(super) mod forward;
+mod forwarders;
 mod lines;
 mod loads;
 mod queries;
@@ -72,11 +74,13 @@ pub(super) fn router(readiness: Arc<Readiness>, exposure: Exposure, env: Env) ->
         .route("/v1/nodes", get(nodes))
         .route("/v1/boards", get(boards))
         .route("/v1/boards/{name}", delete(forget_board))
+        .route("/v1/forwarders", get(forwarders::list).post(forwarders::report))
         .route("/v1/bill", get(bill))
         .route_layer(middleware::from_fn_with_state(front.clone(), access::guard))
         // What follows is open to anybody, unless it looks for a token itself.
         .route("/healthz", get(|_: Healthy| async { "ok\n" }))
         .route("/livez", get(|| async { "ok\n" }))
+        .route("/v1/time", get(forwarders::time))
         .route("/ping", get(|_: Healthy| async { StatusCode::NO_CONTENT }))
         .route("/health", get(|_: Healthy| async { lines::health() }))
         .route("/metrics", get(metrics))

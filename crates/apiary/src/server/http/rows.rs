@@ -7,13 +7,14 @@ use axum::extract::rejection::{PathRejection, QueryRejection};
 use axum::extract::{Path, Query};
 use axum::http::HeaderMap;
 use axum::{Extension, Json};
+use chrono::{DateTime, Utc};
 use serde_json::{Value, json};
 
 use super::Writing;
 use super::error::{ApiError, Code};
 use super::upload::{header, receive};
 use crate::formats::decode::{CsvOptions, Encoding, Format, MAX_BODY_BYTES};
-use crate::media;
+use crate::media::{self, FIRST_SENT_HEADER};
 use crate::server::ingest::{Batch, Purpose};
 
 const LONGEST_KEY_BYTES: usize = 1024;
@@ -33,7 +34,8 @@ pub(super) async fn append(
     let purpose = purpose(&mut parameters, scope)?;
     let csv = csv_options(format, parameters)?;
     let (body, reservation) = receive(&node, Scope::Write, body, MAX_BODY_BYTES).await?;
-    let batch = Batch { format, csv, encoding, key, purpose, body, scope };
+    let first_sent = time(&headers, FIRST_SENT_HEADER)?;
+    let batch = Batch { format, csv, encoding, key, first_sent, purpose, body, scope };
     let (ack, title_lines) = node.ingest.write(&table, batch, reservation).await?;
     let mut answer = json!({ "version": ack.version, "rows": ack.rows });
     if title_lines > 0 {
@@ -43,7 +45,10 @@ pub(super) async fn append(
 }
 
 /// Takes the parameter that tells it out of `parameters`.
-fn purpose(parameters: &mut Vec<(String, String)>, scope: Scope) -> Result<Purpose, ApiError> {
+pub(super) fn purpose(
+    parameters: &mut Vec<(String, String)>,
+    scope: Scope,
+) -> Result<Purpose, ApiError> {
     let mut take = |wanted| parameters.extract_if(.., |(name, _)| name == wanted).last();
     Ok(if let Some((_, step)) = take("load") {
         let step = serde_json::from_str(&step);
@@ -60,7 +65,10 @@ fn purpose(parameters: &mut Vec<(String, String)>, scope: Scope) -> Result<Purpo
     })
 }
 
-fn csv_options(format: Format, parameters: Vec<(String, String)>) -> Result<CsvOptions, ApiError> {
+pub(super) fn csv_options(
+    format: Format,
+    parameters: Vec<(String, String)>,
+) -> Result<CsvOptions, ApiError> {
     match CsvOptions::from_pairs(parameters) {
         options if format == Format::Csv => {
             options.map_err(|it| ApiError::new(Code::InvalidRequest, it))
@@ -72,7 +80,7 @@ fn csv_options(format: Format, parameters: Vec<(String, String)>) -> Result<CsvO
     }
 }
 
-fn format(headers: &HeaderMap) -> Result<Format, ApiError> {
+pub(super) fn format(headers: &HeaderMap) -> Result<Format, ApiError> {
     header(headers, "Content-Type")?.and_then(Format::from_content_type).ok_or_else(|| {
         let known = [media::NDJSON, media::CSV, media::ARROW, media::PARQUET].join(", ");
         ApiError::new(Code::UnsupportedMediaType, format!("Content-Type must be one of {known}"))
@@ -98,4 +106,13 @@ pub(super) fn key(headers: &HeaderMap) -> Result<Option<String>, ApiError> {
         }
         key => Ok(key.map(str::to_owned)),
     }
+}
+
+/// The time in a header.
+pub(super) fn time(headers: &HeaderMap, name: &str) -> Result<Option<DateTime<Utc>>, ApiError> {
+    let refuse = |_| {
+        let message = format!("{name} must be a time such as 2026-07-01T12:00:00Z");
+        ApiError::new(Code::InvalidRequest, message)
+    };
+    header(headers, name)?.map(|text| text.parse().map_err(refuse)).transpose()
 }

@@ -1,7 +1,9 @@
 //! Reads a request's body into memory that was set aside for it first.
 
+use std::sync::Arc;
 use std::time::Duration;
 
+use apiary_bucket::Env;
 use apiary_query::Scope;
 use axum::body::{Body, HttpBody};
 use axum::http::HeaderMap;
@@ -10,7 +12,7 @@ use futures::StreamExt;
 
 use super::error::{ApiError, Code};
 use crate::server::Node;
-use crate::server::memory::Reservation;
+use crate::server::memory::{Memory, Reservation};
 
 /// What a request costs apart from its body, roughly.
 const OVERHEAD_BYTES: usize = 16 << 10;
@@ -25,6 +27,17 @@ pub(super) async fn receive(
     body: Body,
     most_bytes: usize,
 ) -> Result<(Bytes, Reservation), ApiError> {
+    receive_into(&node.memory, node.env(), scope, body, most_bytes).await
+}
+
+/// [`receive`], where there is no node.
+pub(super) async fn receive_into(
+    memory: &Arc<Memory>,
+    env: &Env,
+    scope: Scope,
+    body: Body,
+    most_bytes: usize,
+) -> Result<(Bytes, Reservation), ApiError> {
     let too_large = || {
         let message = format!("the body is larger than {} MiB", most_bytes >> 20);
         ApiError::new(Code::TooLarge, message)
@@ -33,10 +46,10 @@ pub(super) async fn receive(
     if declared_bytes > most_bytes {
         return Err(too_large());
     }
-    let mut reservation = node.memory.admit(scope, OVERHEAD_BYTES + declared_bytes)?;
+    let mut reservation = memory.admit(scope, OVERHEAD_BYTES + declared_bytes)?;
     let mut received = Vec::with_capacity(declared_bytes);
 
-    let (env, mut chunks) = (node.env(), body.into_data_stream());
+    let mut chunks = body.into_data_stream();
     let started = env.now();
     loop {
         let earned = Duration::from_secs(received.len() as u64) / SLOWEST_BYTES_PER_SECOND;

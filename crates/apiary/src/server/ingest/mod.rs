@@ -7,6 +7,7 @@
 
 mod expired;
 mod files;
+mod forgotten;
 mod opener;
 mod parted;
 mod points;
@@ -26,6 +27,7 @@ use apiary_table::{
 use apiary_upkeep::{Load, Merger};
 use arrow::array::RecordBatch;
 use bytes::Bytes;
+use chrono::{DateTime, Utc};
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
@@ -35,6 +37,7 @@ use crate::formats::decode::{
     self, CsvOptions, Encoding, Flaw, Format, Header, Limits, Source, most_decoded_bytes,
 };
 use crate::load_record::Step;
+use crate::media::KEY_FORGOTTEN;
 
 /// A body up to this size is first tried in one go, within these limits.
 const ONE_GO_BYTES: usize = 1 << 20;
@@ -51,6 +54,8 @@ pub(super) struct Batch {
     pub(super) csv: CsvOptions,
     pub(super) encoding: Option<Encoding>,
     pub(super) key: Option<String>,
+    /// When it was first sent, if that attempt may have been applied.
+    pub(super) first_sent: Option<DateTime<Utc>>,
     pub(super) purpose: Purpose,
     pub(super) body: Bytes,
     /// What its sender may do.
@@ -106,6 +111,10 @@ pub(super) enum Error {
     SeemsHad,
     #[error("cannot tell whether the table has its rows already: {0}")]
     CannotCompare(String),
+    #[error(
+        "it was first sent so long ago that {0} {KEY_FORGOTTEN}, and may or may not have its rows"
+    )]
+    KeyForgotten(TableName),
 }
 
 impl Error {
@@ -185,7 +194,8 @@ impl Ingest {
         batch: Batch,
         mut reservation: Reservation,
     ) -> Result<(Ack, u64), Error> {
-        let Batch { format, csv, encoding, key: key_text, purpose, mut body, scope } = batch;
+        let Batch { format, csv, encoding, key: key_text, first_sent, purpose, mut body, scope } =
+            batch;
         if let Some(encoding) = encoding {
             body = self.inflate(encoding, body, &mut reservation).await?;
         }
@@ -210,6 +220,9 @@ impl Ingest {
             reservation.resize(overhead_bytes + body.len())?;
         }
         let _turn = self.opener.open(table, 0).await?;
+        if let Some(ack) = Box::pin(self.settle_late_rows(table, key.zip(first_sent))).await? {
+            return Ok((ack, 0));
+        }
         let (source, reservation) =
             (Source::Body(format, csv.into(), body), &Mutex::new(reservation));
         let body = &Prepared { source, scope, title_lines: AtomicU64::new(0) };

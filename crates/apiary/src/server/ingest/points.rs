@@ -21,6 +21,7 @@ use apiary_table::{
 };
 use arrow::datatypes::Schema;
 use bytes::Bytes;
+use chrono::{DateTime, Utc};
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 
@@ -80,7 +81,7 @@ impl Ingest {
         &self,
         body: Bytes,
         (envelope, is_v1): (Envelope, bool),
-        key: Option<&str>,
+        (key, first_sent): (Option<&str>, Option<DateTime<Utc>>),
         scope: Scope,
         mut reservation: Reservation,
     ) -> Result<(usize, usize), Error> {
@@ -90,6 +91,7 @@ impl Ingest {
         let survey = move || (lines::survey(body.clone(), &envelope, is_v1), body, envelope);
         let (surveyed, body, envelope) = self.run(survey).await;
         let (tables, rejected) = surveyed?;
+        let scope = Box::pin(self.scope_of_late_lines(&tables, first_sent, scope)).await?;
         let lines = rejected.count() + tables.iter().map(|it| it.points.count()).sum::<usize>();
 
         let (reservation, rejected) = (Mutex::new(reservation), Mutex::new(rejected));
@@ -174,7 +176,10 @@ impl Ingest {
         waiting.collect::<Result<_, _>>().map_err(|error| error.unfinished_if(is_one_of_several))
     }
 
-    async fn open_for(&self, measurement: &Measurement) -> Result<Arc<TableTurn>, Error> {
+    pub(super) async fn open_for(
+        &self,
+        measurement: &Measurement,
+    ) -> Result<Arc<TableTurn>, Error> {
         self.opener.open(&measurement.table, measurement.columns_bytes).await
     }
 
@@ -252,7 +257,10 @@ impl Ingest {
 
     /// The table of that very name, or else the one that `CREATE TABLE` made of it: SQL folds a name
     /// that is not quoted. A table that other lines made is another measurement's, and a view is nobody's.
-    async fn table_for(&self, measurement: &TableName) -> Result<Option<Snapshot>, Error> {
+    pub(super) async fn table_for(
+        &self,
+        measurement: &TableName,
+    ) -> Result<Option<Snapshot>, Error> {
         let folded = TableName::parse(&measurement.as_str().to_ascii_lowercase())?;
         match self.tables.snapshot_for_definition(measurement).await {
             Err(TableError::NotFound(_)) if folded != *measurement => {}

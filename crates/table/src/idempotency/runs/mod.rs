@@ -87,7 +87,7 @@ pub(crate) struct Run {
     pub(crate) id: String,
     keys: usize,
     /// The store's Last-Modified on a version no older than any of these keys.
-    sealed_at: DateTime<Utc>,
+    pub(super) sealed_at: DateTime<Utc>,
 }
 
 impl Run {

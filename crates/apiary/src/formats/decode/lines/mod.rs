@@ -53,14 +53,18 @@ pub struct Envelope {
     pub bucket: Option<Arc<str>>,
     /// What their timestamps count.
     pub precision: Precision,
-    /// The time of a line that has none.
+    /// When this node received them.
     pub now_micros: i64,
+    /// The time of a line that has none, if it is not that.
+    pub arrived_micros: Option<i64>,
 }
 
 impl Envelope {
     /// A line's time in microseconds, and the nanoseconds beyond those if it has a timestamp.
     fn time(&self, timestamp: Option<i64>) -> Result<(i64, Option<i16>), Flaw> {
-        let Some(ticks) = timestamp else { return Ok((self.now_micros, None)) };
+        let Some(ticks) = timestamp else {
+            return Ok((self.arrived_micros.unwrap_or(self.now_micros), None));
+        };
         let micros_per_tick = match self.precision {
             Precision::Nanosecond => {
                 return Ok((ticks.div_euclid(1_000), Some(ticks.rem_euclid(1_000) as i16)));
@@ -128,6 +132,20 @@ impl Points {
             read(&self.body, &self.spans[at], &mut line);
             line.timestamp.is_some()
         }
+    }
+
+    /// Each one's text up to its timestamp, and that in nanoseconds. It fails for one that is out of range.
+    pub fn texts_and_times(&self) -> impl Iterator<Item = Result<(&[u8], Option<i64>), Flaw>> {
+        let mut line = Line::default();
+        self.spans.iter().map(move |span| {
+            read(&self.body, span, &mut line);
+            let text = &self.body[span.start as usize..span.end as usize];
+            let (micros, Some(nanos)) = self.envelope.time(line.timestamp)? else {
+                return Ok((text, None));
+            };
+            let space = memchr::memrchr(b' ', text).expect("a timestamp follows a space");
+            Ok((&text[..space], Some(micros.wrapping_mul(1_000).wrapping_add(nanos.into()))))
+        })
     }
 
     /// Whether the one at this place has a backslash that nodes have not always read alike.
@@ -198,7 +216,12 @@ mod tests {
     #[test]
     fn a_digest_is_of_the_lines_with_a_newline_after_each() {
         let body = Bytes::from("a x=1 1\na x=2 2\r\n# note\na x=3 3 \nb x=4 4\na x=5 5\na x=6 6");
-        let envelope = Envelope { bucket: None, precision: Precision::Second, now_micros: 0 };
+        let envelope = Envelope {
+            bucket: None,
+            precision: Precision::Second,
+            now_micros: 0,
+            arrived_micros: None,
+        };
         let (tables, _) = survey(body, &envelope, false).unwrap();
         let expected = blake3::hash(b"\0a x=1 1\na x=2 2\na x=3 3\na x=5 5\na x=6 6\n");
         assert_eq!(tables[0].points.digest(), expected);

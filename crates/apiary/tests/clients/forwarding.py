@@ -1,0 +1,203 @@
+"""`apiary forward` before real nodes, over a link that can be cut or lose its replies."""
+
+import gzip
+import json
+import subprocess
+import tempfile
+import threading
+import time
+import unittest
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from pathlib import Path
+
+from cluster import CLUSTER, URLS, call, eventually, sql, token
+
+CSV = {"Content-Type": "text/csv"}
+NDJSON = {"Content-Type": "application/x-ndjson"}
+
+
+class Link(BaseHTTPRequestHandler):
+    """Its server's `state` is "up", "down", "portal", or "deaf", in which writes are applied but not answered."""
+
+    def do_GET(self) -> None:
+        state, is_write = self.server.state, self.command == "POST" and self.path != "/v1/forwarders"
+        body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
+        status, answer = 503, b""
+        if state == "portal" and is_write:
+            status, answer = 200, b"Please log in"
+        elif state != "down":
+            status, answer = call(URLS[0] + self.path, body or None, self.command, dict(self.headers))
+        self.server.writes += is_write and state != "down"
+        self.send_response(503 if state == "deaf" and is_write else status)
+        if status == 204:
+            self.send_header("Apiary-Rejected-Lines", "0")
+        self.end_headers()
+        self.wfile.write(answer)
+
+    do_POST = do_GET
+
+    def log_message(self, *_: object) -> None:
+        pass
+
+
+class Forwarder:
+    def __init__(self, test: unittest.TestCase, state: str = "up", *flags: str) -> None:
+        self.test, self.spool = test, Path(test.enterContext(tempfile.TemporaryDirectory()))
+        self.link = test.enterContext(ThreadingHTTPServer(("127.0.0.1", 0), Link))
+        self.link.state, self.link.writes, self.headers = state, 0, {}
+        threading.Thread(target=self.link.serve_forever, daemon=True).start()
+        test.addCleanup(self.link.shutdown)
+        self.start(*flags)
+
+    def start(self, *flags: str) -> None:
+        command = [CLUSTER["program"], "forward", "--listen", "127.0.0.1:0", "--flush", "0s", "--spool", self.spool]
+        command += ["--to", f"127.0.0.1:{self.link.server_port}", *flags]
+        self.process = self.test.enterContext(subprocess.Popen(command, env={}, stderr=subprocess.PIPE, text=True))
+        self.test.addCleanup(self.process.kill)
+        self.url = next(it for it in self.process.stderr if "listening on" in it).split()[-1]
+
+    def restart(self, *flags: str) -> None:
+        self.process.kill()
+        self.process.wait()
+        self.start(*flags)
+
+    def post(self, path: str, body: str | bytes, headers: dict[str, str] | None = None) -> int:
+        body = body.encode() if isinstance(body, str) else body
+        return call(self.url + path, body, headers=self.headers | (headers or {}))[0]
+
+    def queue(self, path: str, body: str | bytes, headers: dict[str, str] | None = None) -> None:
+        self.test.assertEqual(self.post(path, body, headers), 202)
+
+    def metric(self, name: str) -> int:
+        lines = call(f"{self.url}/metrics", headers=self.headers)[1].decode().splitlines()
+        return next(int(it.split()[1]) for it in lines if it.startswith(f"apiary_forward_{name} "))
+
+    def drain(self) -> None:
+        self.link.state = "up"
+        eventually(lambda: self.metric("backlog_bytes") == 0)
+
+    def set_aside(self) -> dict[str, str]:
+        """Each body, and its reason."""
+        notes = (self.spool / "set-aside").glob("*.json")
+        return {it.with_suffix(".body").read_text(): json.loads(it.read_text())["reason"] for it in notes}
+
+
+class Queue(unittest.TestCase):
+    def test_small_batches_are_gathered_and_count_once_through_lost_replies_and_a_kill(self) -> None:
+        sql("CREATE TABLE c (n INT)")
+        sql("CREATE TABLE j (n INT)")
+        shed = Forwarder(self, "down")
+        for n in range(100):
+            shed.queue("/v1/tables/c/rows", f"n\n{n}", CSV)
+            shed.queue("/v1/tables/j/rows", gzip.compress(b'{"n": %d}' % n), NDJSON | {"Content-Encoding": "gzip"})
+            shed.queue("/write?precision=s", f"l n={n}i {1782907200 + n}")
+        for state in "portal", "deaf":
+            shed.link.state, shed.link.writes = state, 0
+            eventually(lambda: shed.link.writes >= 3)
+        shed.restart()
+        shed.drain()
+        for table in "cjl":
+            self.assertEqual(sql(f"SELECT count(*), sum(n) FROM {table}"), [(100, 4950)])
+            self.assertLessEqual(json.loads(call(f"{URLS[0]}/v1/tables/{table}")[1])["version"], 2)
+
+    def test_lines_without_a_time_get_that_of_their_arrival(self) -> None:
+        shed, sent = Forwarder(self, "down"), time.time()
+        shed.queue("/api/v2/write", "tips,gauge=a n=1\ntips,gauge=a n=1")
+        for _ in range(2):
+            shed.queue("/api/v2/write", "tips,gauge=a n=10", {"Idempotency-Key": "once"})
+        queued = time.time()
+        time.sleep(7)
+        shed.restart()
+        shed.drain()
+        rows = sql("SELECT n, extract(epoch FROM time) FROM tips ORDER BY n")
+        self.assertEqual([n for n, _ in rows], [1, 1, 10])
+        self.assertTrue(all(sent - 3 < at < queued + 3 for _, at in rows), (sent, rows))
+
+    def test_what_is_bad_holds_up_nothing_and_changes_no_other_batch(self) -> None:
+        sql("CREATE TABLE notes (s VARCHAR, n INT)")
+        shed = Forwarder(self, "down")
+        for text in "s,n\na,1", "s,n\nb,two", "s,n\nc,3", 's,n\n"open,4', 's,n\nshut",5':
+            shed.queue("/v1/tables/notes/rows", text, CSV)
+        shed.queue("/v1/tables/nowhere/rows", "n\n1", CSV)
+        for text in 'm n=1 1\nm s="open', 'shut" 2\nm n=2 2', "m n=3 3\nnonsense", 'm n="text" 4':
+            shed.queue("/api/v2/write", text)
+        shed.drain()
+        self.assertEqual(sql("SELECT n FROM notes WHERE n < 5 ORDER BY n"), [(1,), (3,)])
+        self.assertEqual(sql("SELECT n FROM m ORDER BY n"), [(1,), (2,), (3,)])
+        self.assertEqual(sql("SELECT count(*) FROM apiary_rejected_lines"), [(4,)])
+        self.assertIn("two", shed.set_aside()["s,n\nb,two\n"])
+        self.assertIn("nowhere", shed.set_aside()["n\n1\n"])
+        count = len(shed.set_aside())
+        shed.restart("--name", "shed-7")
+        listed = eventually(lambda: [it for it in forwarders() if it["name"] == "shed-7"])
+        self.assertEqual((listed[0]["backlog"]["set_aside"], shed.metric("set_aside")), (count, count))
+
+    def test_what_cannot_be_queued_is_refused_at_once(self) -> None:
+        shed = Forwarder(self, "down", "--spool-size", "64KiB", "--answer-204")
+        for status, path, body, headers in [
+            (400, "/api/v2/write", "nonsense", {}),
+            (400, "/api/v2/write?precision=weeks", "m n=1", {}),
+            (413, "/api/v2/write", gzip.compress(b" " * (5 << 20)), {"Content-Encoding": "gzip"}),
+            (403, "/api/v2/write", "m n=1", {"Origin": "http://evil.example"}),
+            (403, "/v1/tables/t/rows?take-back", "n\n1", CSV),
+            (415, "/v1/tables/t/rows", "n\n1", {}),
+            (404, "/v1/sql", "{}", {}),
+        ]:
+            self.assertEqual(shed.post(path, body, headers), status, path)
+        statuses = [shed.post("/write", f"brim n={n} {n}") for n in range(700)]
+        taken = statuses.index(503)
+        self.assertEqual(statuses[:taken], [204] * taken)
+        shed.drain()
+        self.assertEqual(sql("SELECT count(*) FROM brim"), [(statuses.count(204),)])
+
+    def test_a_node_applies_nothing_twice_whose_key_it_may_have_forgotten(self) -> None:
+        long_ago = {"Apiary-First-Sent": "2020-01-01T00:00:00Z"}
+
+        def send(path: str, body: str, headers: dict[str, str]) -> int:
+            return call(URLS[0] + path, body.encode(), headers=CSV | headers)[0]
+
+        sql("CREATE TABLE busy (time TIMESTAMP, n INT)")
+        rows, lines = "/v1/tables/busy/rows", "/api/v2/write"
+        # A table that has had few writes still has all its keys.
+        self.assertEqual(send(rows, "n\n1", long_ago | {"Idempotency-Key": "quiet"}), 200)
+        self.assertEqual(send(lines, "busy n=2i 1000", {}), 204)
+        for n in range(300):
+            if send(rows, "n\n0", long_ago | {"Idempotency-Key": str(n)}) == 409:
+                break
+        else:
+            self.fail("no keys were sealed")
+        self.assertEqual(send(rows, "n\n1", long_ago | {"Idempotency-Key": "quiet"}), 200)
+        self.assertEqual(send(lines, "busy n=9i", long_ago | {"Idempotency-Key": "untimed"}), 409)
+        self.assertEqual(send(lines, "busy n=9i 1000\nbusy n=3i 2000", long_ago), 204)
+        self.assertEqual(sql("SELECT n FROM busy WHERE n > 0 ORDER BY n"), [(1,), (2,), (3,)])
+
+
+def forwarders() -> list[dict]:
+    return json.loads(call(f"{URLS[0]}/v1/forwarders")[1])["forwarders"]
+
+
+class Tokens(unittest.TestCase):
+    def test_only_its_own_token_is_let_in_and_a_revoked_one_loses_nothing(self) -> None:
+        old, new = (token("create", name, "--scope", "write") for name in ("old", "new"))
+        reader = token("create", "reader")
+        shed = Forwarder(self, "down", "--token", old)
+        for other in "", reader, new:
+            self.assertEqual(shed.post("/api/v2/write", "t n=0 0", {"Authorization": f"Token {other}"}), 401)
+        shed.queue(f"/write?p={old}", "t n=1 1")
+
+        token("revoke", "old")
+        shed.headers = {"Authorization": f"Bearer {old}"}
+        eventually(lambda: call(f"{URLS[0]}/v1/access", headers=shed.headers)[0] == 401)
+        shed.link.state = "up"
+        eventually(lambda: shed.post("/api/v2/write", "") == 401 and (shed.spool / "objection").exists())
+        shed.link.state = "down"
+        shed.restart("--token", old)
+        self.assertEqual(shed.post("/api/v2/write", "t n=0 0"), 401)
+
+        for secret, status in (reader, 401), (new, 202):
+            shed.link.state, shed.headers = "up", {"Authorization": f"Bearer {secret}"}
+            shed.restart("--token", secret)
+            eventually(lambda status=status: shed.post("/api/v2/write", "") == status)
+        shed.drain()
+        answer = call(f"{URLS[0]}/v1/sql", b'{"sql": "SELECT n FROM t"}', headers=shed.headers)[1]
+        self.assertEqual((json.loads(answer), shed.set_aside()), ([{"n": 1}], {}))

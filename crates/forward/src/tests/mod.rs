@@ -1,0 +1,260 @@
+mod card;
+mod shed;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use rand::Rng;
+
+use self::card::START_NANOS;
+use self::shed::{DAY_NANOS, Shed, add, keyed, points, rows};
+use crate::clock::SECOND_NANOS;
+use crate::*;
+
+/// A reading's table, whether its sender was told that it was queued, and when it was sent.
+type Sent = (&'static str, bool, i64);
+
+/// Sends batches of every kind, some of them bad, over a link that loses requests and replies, until all have drained.
+/// A forwarder that dies is started again, as a rule after a power cut.
+fn play(shed: &mut Shed) -> BTreeMap<String, Sent> {
+    const ROUNDS: usize = 3;
+    let (mut sent, mut round) = (BTreeMap::<String, Sent>::new(), 0);
+    shed.nodes.loss = 0.15;
+    loop {
+        if let Some(spool) = shed.try_start() {
+            let mut drain = Drain::new(&spool);
+            while !shed.board.0.lock().is_dead {
+                if round >= ROUNDS && spool.is_empty() {
+                    return sent;
+                }
+                round += 1;
+                assert!(round < 200, "it does not drain");
+                for tables in [&["a", "lines", "a"][..], &["b"], &["a", "lines"]] {
+                    let mut batches = Vec::new();
+                    for &table in tables.iter().filter(|_| round <= ROUNDS) {
+                        let luck = shed.board.0.lock().random.random_range(0..6);
+                        let is_bad = luck == 0 && table != "lines";
+                        let count = sent.len() + batches.len();
+                        let text = format!("{count:03}{}", if is_bad { "bad" } else { "" });
+                        let batch = match (table, luck) {
+                            ("lines", _) => points(table, &[(&text, Time::OfArrival)]),
+                            (_, 1) => keyed(table, &text),
+                            _ => rows(table, &text),
+                        };
+                        batches.push(((table, text), batch));
+                    }
+                    let (labels, batches): (Vec<_>, Vec<_>) = batches.into_iter().unzip();
+                    for ((table, text), outcome) in labels.into_iter().zip(spool.add(&batches)) {
+                        sent.insert(text, (table, outcome.is_ok(), shed.board.0.lock().now_nanos));
+                    }
+                    shed.wait(10 * SECOND_NANOS);
+                }
+                let _ = drain.pass(&mut shed.nodes, true);
+            }
+        }
+        let mut machine = shed.board.0.lock();
+        if machine.random.random_bool(0.7) {
+            machine.cut_power();
+        }
+        // Somebody alters the table, so what was refused before could now be applied beside its halves.
+        shed.nodes.refused = shed.nodes.refused.filter(|_| machine.random.random());
+    }
+}
+
+fn check(shed: &Shed, sent: &BTreeMap<String, Sent>, case: &str) {
+    let mut stored = BTreeSet::new();
+    for (table, lines) in &shed.nodes.tables {
+        assert!(lines.is_sorted_by(|a, b| a[..3] < b[..3]), "{case}: doubled or moved: {lines:?}");
+        for line in lines {
+            let (text, nanos) = line.split_once(' ').unwrap_or((line, ""));
+            assert_eq!(table, sent[text].0, "{case}");
+            if table == "lines" {
+                let error = nanos.parse::<i64>().unwrap().abs_diff(sent[text].2) as i64;
+                assert!(error < 3 * SECOND_NANOS, "{case}: {line} has the wrong time");
+            }
+            stored.insert(text);
+        }
+    }
+    let (aside, untimed) = (shed.set_aside(".body"), shed.set_aside("-untimed.body"));
+    for (text, (_, is_queued, _)) in sent {
+        let is_in =
+            |files: &BTreeSet<String>| files.iter().any(|it| it.lines().any(|it| it == text));
+        let is_aside = if text.ends_with("bad") { is_in(&aside) } else { is_in(&untimed) };
+        assert!(stored.contains(&**text) || is_aside || !is_queued, "{case}: {text} is lost");
+        assert!(!(stored.contains(&**text) && is_aside), "{case}: {text} is stored and set aside");
+    }
+}
+
+#[test]
+fn a_power_cut_or_a_failed_call_at_any_step_loses_and_doubles_nothing() {
+    for seed in 0..12 {
+        let mut calm = Shed::new(seed);
+        let sent = play(&mut calm);
+        check(&calm, &sent, &format!("seed {seed}"));
+        assert!(sent.values().all(|it| it.1) && calm.set_aside("-untimed.body").is_empty());
+        let steps = calm.board.0.lock().steps;
+        for step in 0..steps {
+            // The second death falls in the recovery from the first.
+            let twice = vec![step, step + 3 + (step * 7 + seed as usize) % 40];
+            for (deaths, failing_step) in [(vec![step], None), (twice, None), (vec![], Some(step))]
+            {
+                let case = format!("seed {seed}, deaths {deaths:?}, failure {failing_step:?}");
+                let mut shed = Shed::new(seed);
+                shed.board.0.lock().deaths = deaths;
+                shed.board.0.lock().failing_step = failing_step;
+                let sent = play(&mut shed);
+                check(&shed, &sent, &case);
+            }
+        }
+    }
+}
+
+fn numbers(count: usize) -> Vec<String> {
+    (0..count).map(|it| format!("{it:04}")).collect()
+}
+
+#[test]
+fn a_backlog_goes_in_one_request_for_each_table_and_a_bad_batch_costs_only_itself() {
+    let mut shed = Shed::new(0);
+    let (spool, good) = (shed.start(), numbers(1_000));
+    add(&spool, good.iter().flat_map(|it| [rows("a", it), rows("b", it)]));
+    shed.pass(&spool);
+    assert_eq!(shed.nodes.requests, 2);
+
+    add(&spool, good.iter().map(|it| rows("c", if it == "0700" { "bad" } else { it })));
+    shed.pass(&spool);
+    assert!(shed.nodes.requests <= 2 + 21 && spool.is_empty());
+    assert_eq!(shed.table("c"), [&good[..700], &good[701..]].concat());
+    assert_eq!(shed.set_aside(".body"), ["bad\n".to_owned()].into());
+    assert!(shed.set_aside(".json").first().unwrap().contains("a bad row"));
+}
+
+#[test]
+fn a_table_that_is_stuck_or_refuses_everything_holds_up_no_other() {
+    let mut shed = Shed::new(0);
+    shed.nodes.stuck_table = Some("a");
+    for text in ["1", "2"] {
+        let spool = shed.start();
+        add(&spool, (0..500).map(|_| rows("c", "bad")).chain([rows("a", text), rows("b", text)]));
+    }
+    let spool = shed.start();
+    shed.pass(&spool);
+    assert_eq!((shed.table("a"), shed.table("b")), (vec![], vec!["1", "2"]));
+    assert!(shed.nodes.requests < 50);
+    shed.nodes.stuck_table = None;
+    shed.pass(&spool);
+    assert_eq!(shed.table("a"), ["1", "2"]);
+}
+
+#[test]
+fn only_what_was_in_doubt_while_its_key_was_forgotten_is_set_aside() {
+    let mut shed = Shed::new(0);
+    let spool = shed.start();
+    add(&spool, [keyed("b", "sent twice")]);
+    shed.pass(&spool);
+    add(&spool, [rows("a", "in doubt"), keyed("a", "behind it")]);
+    shed.nodes.loses_replies = true;
+    shed.pass(&spool);
+    (shed.nodes.loses_replies, shed.nodes.is_cut_off) = (false, true);
+    add(&spool, [keyed("b", "sent twice"), rows("a", "later")]);
+    shed.pass(&spool);
+
+    shed.wait(3 * DAY_NANOS);
+    assert_eq!(spool.backlog().age_seconds, 3 * 86_400);
+    shed.board.0.lock().cut_power();
+    shed.nodes.is_cut_off = false;
+    shed.pass(&shed.start());
+    assert_eq!(shed.table("a"), ["in doubt", "behind it", "later"]);
+    assert_eq!(shed.table("b"), ["sent twice"]);
+    assert_eq!(shed.set_aside(".body"), ["in doubt\n", "sent twice"].map(String::from).into());
+}
+
+#[test]
+fn a_board_that_booted_in_1970_stores_right_times_or_none() {
+    let mut shed = Shed::new(0);
+    let (given, untimed) = (Time::Given(START_NANOS), Time::OfArrival);
+    shed.board.0.lock().cut_power();
+    add(&shed.start(), [points("t", &[("never dated", untimed), ("dated", given)])]);
+    shed.board.0.lock().cut_power();
+    shed.wait(5 * SECOND_NANOS);
+    let arrived = shed.board.0.lock().now_nanos;
+    let own = Time::Given(4 * SECOND_NANOS);
+    add(&shed.start(), [points("t", &[("x", untimed), ("x", untimed), ("of 1970", own)])]);
+    let spool = shed.start();
+    shed.wait(DAY_NANOS);
+    spool.learn_time(arrived + DAY_NANOS).unwrap();
+    shed.board.0.lock().cut_power();
+    shed.pass(&shed.start());
+
+    let stored = [("dated", START_NANOS), ("x", arrived), ("x", arrived + 1)];
+    assert_eq!(shed.table("t"), stored.map(|(text, nanos)| format!("{text} {nanos}")));
+    let probably = arrived - SECOND_NANOS;
+    let aside = [
+        "# 0 ns after the boot\nnever dated\n".to_owned(),
+        format!("# probably {probably}\nof 1970 4000000000\n"),
+    ];
+    assert_eq!(shed.set_aside(".body"), aside.into());
+}
+
+#[test]
+fn a_full_spool_or_card_refuses_new_batches_and_still_drains() {
+    for is_card in [false, true] {
+        let mut shed = Shed::new(0);
+        shed.limit_bytes = if is_card { u64::MAX } else { 16 << 10 };
+        let (spool, all) = (shed.start(), numbers(1_000));
+        add(&spool, [rows("b", "first")]);
+        if is_card {
+            let mut machine = shed.board.0.lock();
+            machine.capacity_bytes = machine.used_bytes() + (16 << 10);
+        }
+        let outcomes = Vec::from_iter(all.iter().flat_map(|it| spool.add(&[rows("a", it)])));
+        let taken = outcomes.iter().take_while(|it| it.is_ok()).count();
+        assert!(taken > 50 && outcomes[taken..].iter().all(|it| *it == Err(Refusal::Full)));
+        assert!(taken < all.len());
+        shed.pass(&spool);
+        assert_eq!(shed.table("a"), all[..taken]);
+        add(&spool, [rows("a", "there is room again")]);
+    }
+}
+
+#[test]
+fn damage_to_any_byte_costs_one_batch_and_is_reported() {
+    let all = numbers(3);
+    for (is_in_doubt, place) in (0..300).flat_map(|it| [(false, it), (true, it)]) {
+        let mut shed = Shed::new(0);
+        let spool = shed.start();
+        add(&spool, all.iter().map(|it| rows("a", it)));
+        if is_in_doubt {
+            shed.nodes.loses_replies = true;
+            shed.pass(&spool);
+            shed.nodes.loses_replies = false;
+            shed.flip(".plan", |bytes| place % bytes);
+        }
+        shed.flip(".batches", |bytes| place % bytes);
+        shed.pass(&spool);
+        assert_eq!(shed.table("a").len(), if is_in_doubt { 3 } else { 2 });
+        assert!(shed.table("a").is_sorted_by(|a, b| a < b) && spool.is_empty());
+        assert_eq!((shed.set_aside("-damaged.body").len(), spool.backlog().set_aside), (1, 1));
+    }
+}
+
+#[test]
+fn a_segment_whose_plan_is_lost_is_not_sent_blind() {
+    let mut shed = Shed::new(0);
+    let spool = shed.start();
+    add(&spool, [rows("a", "1")]);
+    shed.nodes.loses_replies = true;
+    shed.pass(&spool);
+    shed.flip(".plan", |_| 0);
+    shed.flip(".plan", |bytes| bytes - 1);
+    shed.pass(&spool);
+    assert_eq!((shed.nodes.requests, shed.set_aside(".body")), (1, ["1\n".to_owned()].into()));
+}
+
+#[test]
+fn a_folder_has_one_forwarder_at_a_time() {
+    let folder = tempfile::tempdir().unwrap();
+    let first = Directory::open(&folder.path().join("a/spool")).unwrap();
+    assert!(Directory::open(&folder.path().join("a/spool")).is_err());
+    drop(first);
+    Directory::open(&folder.path().join("a/spool")).unwrap();
+}
