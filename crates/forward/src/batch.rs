@@ -15,7 +15,7 @@ pub struct Batch {
     pub tables: Vec<String>,
     /// Its readings.
     pub body: Body,
-    /// Whether it came from this board, so that its timestamps may be from this board's clock.
+    /// Whether its timestamps may be from this board's clock, and are to be doubted if that is wrong.
     pub is_local: bool,
 }
 

@@ -13,6 +13,8 @@ const EARLIEST_NANOS: i64 = 1_735_689_600 * SECOND_NANOS;
 /// A calendar is wrong if it is off by more.
 const MOST_ERROR_NANOS: i64 = 120 * SECOND_NANOS;
 const DAY_NANOS: i64 = 86_400 * SECOND_NANOS;
+/// For so long after the calendar has been put right, a sender may still bring lines that it dated before.
+const AFTERMATH_NANOS: i64 = 900 * SECOND_NANOS;
 const MOST_BOOTS: usize = 256;
 
 /// The board's clocks.
@@ -37,6 +39,25 @@ pub(crate) struct Arrival {
     pub(crate) reading: Reading,
     /// The true time, if it was known then.
     pub(crate) nanos: Option<i64>,
+    pub(crate) leap: Option<Leap>,
+}
+
+/// The calendar has just been set forward, as it is when a board reaches a time server.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Leap {
+    from_nanos: i64,
+    to_nanos: i64,
+}
+
+impl Leap {
+    /// The one between two readings of a boot, or else the `last` if that is recent.
+    pub(crate) fn latest(last: Option<Leap>, earlier: Reading, now: Reading) -> Option<Leap> {
+        let from_nanos = earlier.calendar_nanos + (now.uptime_nanos - earlier.uptime_nanos);
+        match now.calendar_nanos - from_nanos > MOST_ERROR_NANOS {
+            true => Some(Leap { from_nanos, to_nanos: now.calendar_nanos }),
+            false => last.filter(|it| now.calendar_nanos - it.to_nanos < AFTERMATH_NANOS),
+        }
+    }
 }
 
 impl Arrival {
@@ -45,16 +66,22 @@ impl Arrival {
         self.nanos.or(booted_nanos.map(|it| it.saturating_add(self.reading.uptime_nanos)))
     }
 
-    /// Whether a timestamp seems to have been read from the board's calendar while that was wrong.
-    pub(crate) fn casts_doubt_on(&self, nanos: i64, booted_nanos: Option<i64>) -> bool {
-        let calendar = self.reading.calendar_nanos;
-        let error = match self.time(booted_nanos) {
+    /// Says if a timestamp seems to have been read from the board's calendar while that was wrong,
+    /// and then what it should have been, if that is known.
+    pub(crate) fn doubt(&self, nanos: i64, booted_nanos: Option<i64>) -> Option<Option<i64>> {
+        let (calendar, time) = (self.reading.calendar_nanos, self.time(booted_nanos));
+        let error = match time {
             Some(time) => time.abs_diff(calendar),
             None if calendar < EARLIEST_NANOS => u64::MAX,
             None => 0,
         };
-        error > MOST_ERROR_NANOS as u64
-            && nanos.abs_diff(calendar) < (error / 2).min(DAY_NANOS as u64)
+        let is_near = nanos.abs_diff(calendar) < (error / 2).min(DAY_NANOS as u64);
+        if error > MOST_ERROR_NANOS as u64 && is_near {
+            return Some(time.map(|it| it + (nanos - calendar)));
+        }
+        let Leap { from_nanos, to_nanos } = self.leap?;
+        let is_from_before = (from_nanos - AFTERMATH_NANOS..=from_nanos).contains(&nanos);
+        is_from_before.then(|| Some(to_nanos + (nanos - from_nanos)))
     }
 }
 
@@ -84,6 +111,6 @@ impl Boots {
         let learnt = self.nanos_of(reading.boot).map(|it| it.saturating_add(reading.uptime_nanos));
         let own =
             Some(reading.calendar_nanos).filter(|&it| trusts_calendar && it >= EARLIEST_NANOS);
-        Arrival { reading, nanos: learnt.or(own) }
+        Arrival { reading, nanos: learnt.or(own), leap: None }
     }
 }

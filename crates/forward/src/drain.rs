@@ -84,8 +84,10 @@ impl<'a> Drain<'a> {
     /// unless `is_flush`. A failure of the disk holds up only what it must, and is returned at the end.
     pub fn pass(&mut self, swarm: &mut dyn Swarm, is_flush: bool) -> io::Result<()> {
         let (mut held, mut last, mut outcome) = (BTreeSet::new(), String::new(), Ok(()));
-        while let Some((segment, is_open)) = self.spool.next(&last) {
-            if !self.waiting.get(&segment).is_some_and(|it| !it.is_empty() && it.is_subset(&held)) {
+        while let Some((segment, open_tables)) = self.spool.next(&last) {
+            let is_open = open_tables.is_some();
+            let tables = open_tables.as_ref().or(self.waiting.get(&segment));
+            if !tables.is_some_and(|it| !it.is_empty() && it.is_subset(&held)) {
                 if is_open && !is_flush {
                     break;
                 }

@@ -148,14 +148,11 @@ fn write_points(
     for (nth, (text, time)) in (0..).zip(points.iter()) {
         let (out, nanos) = match (time, arrived) {
             (Time::Given(nanos), _)
-                if batch.is_local && arrival.casts_doubt_on(nanos, booted_nanos) =>
+                if batch.is_local
+                    && let Some(likely) = arrival.doubt(nanos, booted_nanos) =>
             {
-                let error = arrived.map(|it| it.saturating_sub(arrival.reading.calendar_nanos));
-                let comment = match error {
-                    Some(error) => format!("# probably {}\n", nanos.saturating_add(error)),
-                    None => String::new(),
-                };
-                withheld.mistimed.extend(comment.bytes());
+                let comment = likely.map(|it| format!("# probably {it}\n"));
+                withheld.mistimed.extend(comment.unwrap_or_default().bytes());
                 (&mut withheld.mistimed, Some(nanos))
             }
             (Time::Given(nanos), _) => (&mut *body, Some(nanos)),

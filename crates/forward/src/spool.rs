@@ -8,7 +8,7 @@
 //! | `set-aside/` | what could not be sent, each with its reason |
 //! | others | notes, such as the times at which the board booted |
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, ErrorKind};
 use std::ops::Bound;
 
@@ -17,9 +17,9 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 
-use crate::clock::{Arrival, Boots, SECOND_NANOS};
+use crate::clock::{Arrival, Boots, Leap, SECOND_NANOS};
 use crate::disk::BLOCK_BYTES;
-use crate::{Batch, Clock, Disk, frame};
+use crate::{Batch, Clock, Disk, Reading, frame};
 
 /// The folder of what the swarm has not taken.
 pub const SET_ASIDE: &str = "set-aside";
@@ -38,6 +38,7 @@ pub struct Packed {
     bytes: Vec<u8>,
     weight_bytes: usize,
     points: usize,
+    tables: Vec<String>,
 }
 
 impl Packed {
@@ -46,7 +47,8 @@ impl Packed {
         let plain = postcard::to_stdvec(batch).map_err(io::Error::other)?;
         let mut bytes = zstd::bulk::compress(&plain, 1)?;
         bytes.shrink_to_fit();
-        Ok(Packed { bytes, weight_bytes: batch.weight_bytes(), points: batch.points() })
+        let (weight_bytes, tables) = (batch.weight_bytes(), batch.tables.clone());
+        Ok(Packed { bytes, weight_bytes, points: batch.points(), tables })
     }
 
     /// The memory that it takes.
@@ -103,7 +105,11 @@ struct State {
     segments: BTreeMap<String, Segment>,
     /// The weight of the last segment, while it takes more.
     open_weight_bytes: Option<usize>,
+    /// The tables that it has batches for.
+    open_tables: BTreeSet<String>,
     next_number: u64,
+    last_reading: Option<Reading>,
+    leap: Option<Leap>,
     /// Each line that gets its time here has a nanosecond of its own, or two would become one point.
     next_uptime_nanos: i64,
     boots: Boots,
@@ -155,6 +161,7 @@ impl Spool {
         }
         let spool = Spool { disk, clock, limit_bytes, trusts_calendar, run, state: state.into() };
         spool.state.lock().boots = spool.note_or_default(BOOTS);
+        spool.read_clock(&mut spool.state.lock());
         spool.count_set_aside()?;
         Ok(spool)
     }
@@ -188,9 +195,10 @@ impl Spool {
             self.limit_bytes.saturating_sub(state.queued_bytes() + state.set_aside_bytes);
         let (mut bytes, mut arrivals) = (Vec::new(), Vec::new());
         for batch in batches {
-            let mut reading = self.clock.read();
+            let mut reading = self.read_clock(state);
             reading.uptime_nanos = reading.uptime_nanos.max(state.next_uptime_nanos);
-            let arrival = state.boots.arrival(reading, self.trusts_calendar);
+            let arrival =
+                Arrival { leap: state.leap, ..state.boots.arrival(reading, self.trusts_calendar) };
             let content = postcard::to_stdvec(&(arrival, &batch.bytes[..])).expect("it is data");
             let record = frame::encode(&file, start as usize + bytes.len(), &content);
             let is_over = weight_bytes + batch.weight_bytes > SEGMENT_WEIGHT_BYTES;
@@ -217,6 +225,10 @@ impl Spool {
             segment.bytes += bytes.len() as u64;
             segment.first_arrival.get_or_insert(arrivals[0]);
             state.open_weight_bytes = Some(weight_bytes);
+            state.open_tables.retain(|_| start > 0);
+            state
+                .open_tables
+                .extend(batches[..arrivals.len()].iter().flat_map(|it| it.tables.clone()));
             return (arrivals.len(), Ok(()));
         };
         // Their senders will send them again, so they had better not be here too.
@@ -228,6 +240,12 @@ impl Spool {
         let refusal =
             if is_full(&error) { Refusal::Full } else { Refusal::Disk(error.to_string()) };
         (arrivals.len(), Err(refusal))
+    }
+
+    fn read_clock(&self, state: &mut State) -> Reading {
+        let now = self.clock.read();
+        state.leap = Leap::latest(state.leap, state.last_reading.replace(now).unwrap_or(now), now);
+        now
     }
 
     fn keep_reserve(&self, state: &mut State) -> io::Result<()> {
@@ -243,8 +261,10 @@ impl Spool {
 
     /// Notes that the store's clock now shows `nanos`.
     pub fn learn_time(&self, nanos: i64) -> io::Result<()> {
+        // Not after waiting for the lock, which a stalled card may hold.
         let reading = self.clock.read();
         let mut state = self.state.lock();
+        self.read_clock(&mut state);
         if state.boots.learn(reading, nanos) || !state.are_boots_saved {
             state.are_boots_saved = false;
             let bytes = encode_note(BOOTS, &state.boots);
@@ -306,12 +326,13 @@ impl Spool {
         Ok(())
     }
 
-    /// The first segment `after` that one, and whether it still takes batches.
-    pub(crate) fn next(&self, after: &str) -> Option<(String, bool)> {
+    /// The first segment `after` that one, with its tables if it still takes batches.
+    pub(crate) fn next(&self, after: &str) -> Option<(String, Option<BTreeSet<String>>)> {
         let state = self.state.lock();
         let mut later = state.segments.range::<str, _>((Bound::Excluded(after), Bound::Unbounded));
         let name = later.next()?.0.clone();
-        Some((name, later.next().is_none() && state.open_weight_bytes.is_some()))
+        let is_open = later.next().is_none() && state.open_weight_bytes.is_some();
+        Some((name, is_open.then(|| state.open_tables.clone())))
     }
 
     /// Closes a segment and reads it. What is torn or damaged is set aside.

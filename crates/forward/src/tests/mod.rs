@@ -140,9 +140,14 @@ fn a_table_that_is_stuck_or_refuses_everything_holds_up_no_other() {
     shed.pass(&spool);
     assert_eq!((shed.table("a"), shed.table("b")), (vec![], vec!["1", "2"]));
     assert!(shed.nodes.requests < 50);
+    for text in ["3", "4"] {
+        add(&spool, [rows("a", text)]);
+        shed.pass(&spool);
+    }
+    assert_eq!(shed.board.0.lock().names(".batches").len(), 3, "what must wait is still gathered");
     shed.nodes.stuck_table = None;
     shed.pass(&spool);
-    assert_eq!(shed.table("a"), ["1", "2"]);
+    assert_eq!(shed.table("a"), ["1", "2", "3", "4"]);
 }
 
 #[test]
@@ -193,6 +198,21 @@ fn a_board_that_booted_in_1970_stores_right_times_or_none() {
         format!("# probably {probably}\nof 1970 4000000000\n"),
     ];
     assert_eq!(shed.set_aside(".body"), aside.into());
+}
+
+#[test]
+fn lines_that_were_dated_just_before_the_calendar_was_put_right_are_not_stored() {
+    let mut shed = Shed::new(0);
+    shed.board.0.lock().calendar_error_nanos = -DAY_NANOS;
+    let spool = shed.start();
+    shed.wait(5 * SECOND_NANOS);
+    shed.board.0.lock().calendar_error_nanos = 0;
+    let (before, after) = (START_NANOS - DAY_NANOS, START_NANOS + 5 * SECOND_NANOS);
+    add(&spool, [points("t", &[("before", Time::Given(before)), ("after", Time::Given(after))])]);
+    shed.pass(&spool);
+    assert_eq!(shed.table("t"), [format!("after {after}")]);
+    let aside = format!("# probably {START_NANOS}\nbefore {before}\n");
+    assert_eq!(shed.set_aside(".body"), [aside].into());
 }
 
 #[test]

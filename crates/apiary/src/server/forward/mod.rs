@@ -73,7 +73,7 @@ pub struct Options {
     answer_204: bool,
 
     // Off, because a board without a battery starts from the date at which it was last shut down. See the same entry.
-    /// Go by this board's date until a node has told the time. Only for a clock that runs without power.
+    /// Go by this board's date until a node has told the time, and never doubt a timestamp. Only for a clock that runs without power.
     #[arg(long, env = "APIARY_TRUST_CLOCK", value_parser = BoolishValueParser::new())]
     trust_clock: bool,
 
@@ -102,6 +102,7 @@ pub(super) struct Forwarder {
     pub(super) is_connected: AtomicBool,
     pub(super) exposure: Exposure,
     pub(super) answers_204: bool,
+    pub(super) trusts_clock: bool,
     pub(super) env: Env,
 }
 
@@ -157,6 +158,7 @@ async fn live(options: Options) -> Result<()> {
         is_connected: AtomicBool::new(false),
         exposure,
         answers_204: options.answer_204,
+        trusts_clock: options.trust_clock,
         env: env.clone(),
     });
     let uplink = Uplink::new(options.to, options.credentials)?;

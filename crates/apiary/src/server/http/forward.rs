@@ -123,7 +123,8 @@ async fn write(
     headers: HeaderMap,
     body: Body,
 ) -> Response {
-    let (is_v1, is_local) = (route.as_str() == V1_PATH, peer.ip().to_canonical().is_loopback());
+    let is_v1 = route.as_str() == V1_PATH;
+    let is_local = peer.ip().to_canonical().is_loopback() && !door.forwarder.trusts_clock;
     let queue = async {
         let Query(parameters) = parameters.map_err(|it| ApiError::new(Code::InvalidRequest, it))?;
         let (bucket, precision) =
