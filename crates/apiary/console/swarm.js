@@ -2,6 +2,7 @@
 
 import * as api from "./api.js";
 import { byId, count, element, figure, heading, number, show, size, table } from "./dom.js";
+import { showForwarders } from "./forwarders.js";
 
 /** The bill and the list of boards each read every node's heartbeat. */
 const BILL_PAUSE_MS = 60_000;
@@ -13,6 +14,7 @@ let listedNodes;
 export async function refresh() {
   const isDue = performance.now() - billedAt > BILL_PAUSE_MS;
   if (isDue) showBill();
+  if (isDue) showForwarders();
   const { nodes } = await api.get("nodes");
   if (isDue || listedNodes !== JSON.stringify(nodes)) showBoards();
   listedNodes = JSON.stringify(nodes);

@@ -288,6 +288,12 @@ class Watching(Console):
         elsewhere = self.page.request.get(f"{NODES[1]['url']}/v1/queries/{query_id}")
         self.assertEqual(elsewhere.json()["state"], "cancelled")
 
+    def test_a_forwarders_backlog_is_shown(self) -> None:
+        backlog = {"bytes": 5_000_000, "age_seconds": 21_600, "set_aside": 2, "set_aside_bytes": 0, "limit_bytes": 10**7}
+        self.page.request.post(f"{NODES[1]['url']}/v1/forwarders", data={"name": "<b>pump</b>", "backlog": backlog})
+        self.click("Swarm")
+        expect(self.page.locator("#forwarders tbody tr")).to_have_text(re.compile("^<b>pump</b>.* UTC5 MB6 hours250%$"))
+
     def test_the_swarm_is_shown_by_site_with_its_bill_and_its_losses(self):
         self.click("Swarm")
         sites = self.page.locator("#sites .card")

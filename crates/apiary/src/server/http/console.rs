@@ -30,6 +30,7 @@ const FILES: &[(&str, &str, &str)] = &[
     asset!("dom.js", SCRIPT),
     asset!("examples.js", SCRIPT),
     asset!("fingerprint.js", SCRIPT),
+    asset!("forwarders.js", SCRIPT),
     asset!("icon.svg", "image/svg+xml"),
     asset!("main.js", SCRIPT),
     asset!("past.js", SCRIPT),
