@@ -70,6 +70,11 @@ class Shed:
         while self.metric("backlog_bytes"):
             time.sleep(0.2)
 
+    def puts(self) -> tuple[int, int]:
+        """How many the nodes have made, and their bytes."""
+        puts = [it for name, it in self.order("counts")["by_class"].items() if name.startswith("PUT")]
+        return sum(it["requests"] for it in puts), sum(it["bytes_up"] for it in puts)
+
     def peak_mib(self) -> int:
         return int(re.search(r"VmHWM:\s+(\d+)", Path(f"/proc/{self.forwarder.pid}/status").read_text())[1]) >> 10
 
@@ -204,15 +209,15 @@ def backlog(shed: Shed, options: argparse.Namespace) -> None:
         connection.request("POST", path, "\n".join(lines), headers)
         answer = connection.getresponse()
         assert (answer.read(), answer.status)[1] == 202
-    spooled, before = shed.metric("backlog_bytes"), shed.order("counts")
+    spooled, before = shed.metric("backlog_bytes"), shed.puts()
     shed.order("heal", scope="all")
     began = time.time()
     with meanwhile(ask):
         shed.wait_until_drained()
-        took_s = time.time() - began
+        took_s, after = time.time() - began, shed.puts()
     print(f"{rows} rows, {spooled >> 20} MiB in the spool, drained in {took_s:.0f} s; peak memory {shed.peak_mib()} MiB")
     print(f"a light question: before, {idle}; meanwhile, {describe_waits()}")
-    print("the store before:", str(before)[:300], "\nand after:", str(shed.order("counts"))[:300])
+    print(f"the shed made {after[0] - before[0]} PUTs meanwhile, of {(after[1] - before[1]) >> 20} MiB")
     assert shed.sql("SELECT count(*), sum(n), max(n) FROM soil") == [(rows, rows * (rows - 1) // 2, rows - 1)]
     assert shed.peak_mib() <= 64 and shed.metric("set_aside") == 0
 

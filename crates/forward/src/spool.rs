@@ -9,7 +9,7 @@
 //! | others | notes, such as the times at which the board booted |
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::io::{self, ErrorKind};
+use std::io::{self, BufWriter, ErrorKind};
 use std::ops::Bound;
 
 use parking_lot::Mutex;
@@ -31,7 +31,7 @@ const BOOTS: &str = "boots";
 const RESERVE: &str = "reserve";
 const RESERVE_BYTES: usize = 1 << 20;
 /// The most that is gathered at once, which bounds the drain's memory and how long a request has the link.
-const SEGMENT_WEIGHT_BYTES: usize = 6 << 20;
+const SEGMENT_WEIGHT_BYTES: usize = 4 << 20;
 
 /// A batch as it is stored.
 pub struct Packed {
@@ -44,9 +44,9 @@ pub struct Packed {
 impl Packed {
     /// Compresses `batch`.
     pub fn new(batch: &Batch) -> io::Result<Packed> {
-        let plain = postcard::to_stdvec(batch).map_err(io::Error::other)?;
-        let mut bytes = zstd::bulk::compress(&plain, 1)?;
-        bytes.shrink_to_fit();
+        let encoder = BufWriter::new(zstd::Encoder::new(Vec::new(), 1)?);
+        let encoder = postcard::to_io(batch, encoder).map_err(io::Error::other)?;
+        let bytes = encoder.into_inner().map_err(|it| it.into_error())?.finish()?;
         let (weight_bytes, tables) = (batch.weight_bytes(), batch.tables.clone());
         Ok(Packed { bytes, weight_bytes, points: batch.points(), tables })
     }

@@ -124,7 +124,7 @@ class Queue(unittest.TestCase):
         shed.drain()
         self.assertEqual(sql("SELECT n FROM notes WHERE n < 5 ORDER BY n"), [(1,), (3,)])
         self.assertEqual(sql("SELECT n FROM m ORDER BY n"), [(1,), (2,), (3,)])
-        self.assertEqual(sql("SELECT count(*) FROM apiary_rejected_lines"), [(4,)])
+        self.assertEqual(sql("SELECT count(*) FROM apiary_rejected_lines WHERE line !~ '^busy'"), [(4,)])
         self.assertIn("two", shed.set_aside()["s,n\nb,two\n"])
         self.assertIn("nowhere", shed.set_aside()["n\n1\n"])
         count = len(shed.set_aside())

@@ -119,6 +119,7 @@ impl Forwarder {
 pub fn run(options: Options) -> Result<()> {
     ensure!(options.spool_size >= LEAST_SPOOL_BYTES, "--spool-size must be at least 64KiB");
     allocator::return_memory_promptly();
+    allocator::keep_within(MEMORY_BYTES, allocator::Role::Node);
     super::start_logging();
     let runtime = super::coordination_runtime()?;
     let outcome = runtime.block_on(live(options));
