@@ -71,6 +71,11 @@ pub enum Time {
 }
 
 impl Points {
+    /// With room for so many lines, of so much text.
+    pub fn with_capacity(lines: usize, text_bytes: usize) -> Points {
+        Points { text: Vec::with_capacity(text_bytes), lines: Vec::with_capacity(lines) }
+    }
+
     /// Adds a line, whose `text` ends before its timestamp.
     pub fn push(&mut self, text: &[u8], time: Time) {
         self.text.extend_from_slice(text);

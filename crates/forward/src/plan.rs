@@ -96,7 +96,11 @@ impl Parcel {
             target: self.members(records).next()?.batch.target.clone(),
             key: format!("forward-{}", self.name(segment)),
             is_senders_key: false,
-            body: Vec::new(),
+            body: Vec::with_capacity(
+                self.members(records)
+                    .map(|it| it.batch.weight_bytes() / it.batch.tables.len())
+                    .sum(),
+            ),
             arrived_nanos: None,
             first_sent_nanos: self.first_sent_nanos.unwrap_or_default(),
             is_in_doubt: self.first_sent_nanos.is_some(),

@@ -9,7 +9,7 @@ use crate::formats::decode::lines::{self, Envelope, Measurement, Precision, Reje
 use crate::formats::decode::{Error, Format};
 
 /// Short lines take several times their text in memory.
-const MOST_LINES: usize = 100_000;
+const MOST_LINES: usize = 50_000;
 /// A bad line of this size may have been cut short by the survey.
 const LONG_LINE_BYTES: usize = 64 << 10;
 
@@ -106,7 +106,7 @@ pub(in crate::server) fn of_lines(
 
 /// `None` if a timestamp is out of range, which only a node can record as it should.
 fn points_of(measurement: &Measurement) -> Option<Points> {
-    let mut points = Points::default();
+    let mut points = Points::with_capacity(measurement.points.count(), measurement.points.bytes());
     for line in measurement.points.texts_and_times() {
         let (text, nanos) = line.ok()?;
         points.push(text, nanos.map_or(Time::OfArrival, Time::Given));

@@ -33,8 +33,8 @@ use crate::server::memory::Memory;
 use crate::server::metrics::Metrics;
 use crate::server::server::Standing;
 
-/// As sent, and once inflated.
-const MOST_BODY_BYTES: usize = 4 << 20;
+/// As sent, and once inflated. With twice this, a flood of them during a drain takes the process past its memory.
+const MOST_BODY_BYTES: usize = 2 << 20;
 
 struct Door {
     forwarder: Arc<Forwarder>,
