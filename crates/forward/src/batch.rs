@@ -5,6 +5,8 @@ use serde::{Deserialize, Serialize};
 
 /// What a line takes beside its text: its place and time in memory, or its timestamp in a request.
 const BYTES_BESIDE_A_LINE: usize = 24;
+/// For its key, and to keep plans short: one is saved for each such batch, and names all in the segment.
+const BYTES_BESIDE_A_WHOLE: usize = 8 << 10;
 
 /// One request of a sender.
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -103,7 +105,7 @@ impl Batch {
         let text_bytes = match &self.body {
             Body::Points(tables) => tables.iter().map(|it| it.text.len()).sum(),
             Body::Rows { header, rows } => header.len() + rows.len(),
-            Body::Whole { bytes, key, .. } => bytes.len() + key.as_ref().map_or(0, String::len),
+            Body::Whole { bytes, .. } => bytes.len() + BYTES_BESIDE_A_WHOLE,
         };
         let query_bytes: usize = self.target.query.iter().map(|it| it.0.len() + it.1.len()).sum();
         let label_bytes = 512 + 128 * self.tables.len() + query_bytes;

@@ -1,7 +1,7 @@
 //! The few things that the spool asks of a file system.
 
 use std::fs::{self, DirBuilder, File, TryLockError};
-use std::io::{self, Write};
+use std::io;
 use std::os::unix::fs::{DirBuilderExt, FileExt};
 use std::path::{Path, PathBuf};
 
@@ -15,8 +15,8 @@ pub trait Disk: Send + Sync {
     fn list(&self, folder: &str, visit: &mut dyn FnMut(&str, u64)) -> io::Result<()>;
     /// A whole file.
     fn read(&self, file: &str) -> io::Result<Vec<u8>>;
-    /// Adds to a file, which is made if need be.
-    fn append(&self, file: &str, bytes: &[u8]) -> io::Result<()>;
+    /// Writes at a `place` in a file, which is made if that is 0. It is its end, unless somebody has meddled with it.
+    fn write(&self, file: &str, place: u64, bytes: &[u8]) -> io::Result<()>;
     /// Cuts a file short.
     fn truncate(&self, file: &str, bytes: u64) -> io::Result<()>;
     /// Makes the content of a file durable, or the names in a folder.
@@ -85,8 +85,9 @@ impl Disk for Directory {
         Ok(bytes)
     }
 
-    fn append(&self, file: &str, bytes: &[u8]) -> io::Result<()> {
-        File::options().append(true).create(true).open(self.path.join(file))?.write_all(bytes)
+    fn write(&self, file: &str, place: u64, bytes: &[u8]) -> io::Result<()> {
+        let file = File::options().write(true).create(place == 0).open(self.path.join(file))?;
+        file.write_all_at(bytes, place)
     }
 
     fn truncate(&self, file: &str, bytes: u64) -> io::Result<()> {

@@ -13,7 +13,8 @@ const PARCELS_AT_ONCE: usize = 16;
 /// A table whose batches are refused so often in one segment waits for the next pass, and the others go on.
 const MOST_REFUSALS: usize = 32;
 const SENDERS_KEYS: &str = "keys";
-const MOST_SENDERS_KEYS: usize = 1_024;
+/// They are written again with each new one.
+const MOST_SENDERS_KEYS: usize = 256;
 
 const UNTIMED: &str =
     "these lines have no time, and the board restarted before any node had told it the date";
@@ -71,7 +72,7 @@ pub struct Drain<'a> {
     waiting: BTreeMap<String, BTreeSet<String>>,
     /// Hashes of the latest keys that senders chose, and when each was first sent. A sender that
     /// missed its answer has queued its batch twice, and an outage may part the two.
-    senders_keys: VecDeque<([u8; 16], i64)>,
+    senders_keys: VecDeque<([u8; 8], i64)>,
 }
 
 impl<'a> Drain<'a> {

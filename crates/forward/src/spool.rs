@@ -216,7 +216,7 @@ impl Spool {
 
         state.next_number += u64::from(start == 0);
         let written = self.keep_reserve(state).and_then(|()| {
-            self.disk.append(&file, &bytes)?;
+            self.disk.write(&file, start, &bytes)?;
             self.disk.sync(&file)?;
             if start == 0 { self.disk.sync("") } else { Ok(()) }
         });
@@ -449,7 +449,7 @@ impl Spool {
     fn replace(&self, file: &str, bytes: &[u8]) -> io::Result<()> {
         let new = format!("{file}{UNFINISHED}");
         self.disk.remove(&new)?;
-        let written = self.disk.append(&new, bytes).and_then(|()| self.disk.sync(&new));
+        let written = self.disk.write(&new, 0, bytes).and_then(|()| self.disk.sync(&new));
         written.inspect_err(|_| drop(self.disk.remove(&new)))?;
         self.disk.rename(&new, file)?;
         self.disk.sync(file.rsplit_once('/').map_or("", |it| it.0))

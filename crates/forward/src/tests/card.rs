@@ -154,7 +154,7 @@ impl Disk for Board {
         machine.content(file).cloned()
     }
 
-    fn append(&self, file: &str, bytes: &[u8]) -> io::Result<()> {
+    fn write(&self, file: &str, place: u64, bytes: &[u8]) -> io::Result<()> {
         let mut machine = self.0.lock();
         machine.step()?;
         if !machine.names.contains_key(file) {
@@ -162,6 +162,7 @@ impl Disk for Board {
             let new = machine.files.len() - 1;
             machine.change(vec![(file.to_owned(), Some(new))]);
         }
+        assert_eq!(machine.content(file)?.len() as u64, place);
         let room_bytes = machine.capacity_bytes.saturating_sub(machine.used_bytes());
         machine.content(file)?.extend_from_slice(&bytes[..bytes.len().min(room_bytes)]);
         if bytes.len() > room_bytes { Err(ErrorKind::StorageFull.into()) } else { Ok(()) }

@@ -278,3 +278,17 @@ fn a_folder_has_one_forwarder_at_a_time() {
     drop(first);
     Directory::open(&folder.path().join("a/spool")).unwrap();
 }
+
+#[test]
+fn batches_that_follow_damage_to_the_open_segment_still_drain() {
+    let (mut shed, folder) = (Shed::new(0), tempfile::tempdir().unwrap());
+    let disk = Box::new(Directory::open(folder.path()).unwrap());
+    let spool = Spool::open(disk, Box::new(shed.board.clone()), 1 << 20, false, 0).unwrap();
+    add(&spool, [rows("a", "1")]);
+    let files = std::fs::read_dir(folder.path()).unwrap().map(|it| it.unwrap().path());
+    let segments = files.filter(|it| it.extension().is_some_and(|it| it == "batches"));
+    segments.for_each(|it| std::fs::write(it, "cut").unwrap());
+    add(&spool, [rows("a", "2")]);
+    shed.pass(&spool);
+    assert_eq!((shed.table("a"), spool.backlog().set_aside), (vec!["2"], 1));
+}
