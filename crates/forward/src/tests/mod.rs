@@ -201,6 +201,19 @@ fn a_board_that_booted_in_1970_stores_right_times_or_none() {
 }
 
 #[test]
+fn a_line_keeps_the_time_with_which_it_was_first_sent() {
+    let mut shed = Shed::new(0);
+    let spool = shed.start();
+    add(&spool, [points("t", &[("x", Time::OfArrival)])]);
+    shed.nodes.loses_replies = true;
+    shed.pass(&spool);
+    shed.nodes.loses_replies = false;
+    shed.nodes.clock_error_nanos = 60 * SECOND_NANOS;
+    shed.pass(&spool);
+    assert!(spool.is_empty() && shed.table("t").len() == 1);
+}
+
+#[test]
 fn lines_that_were_dated_just_before_the_calendar_was_put_right_are_not_stored() {
     let mut shed = Shed::new(0);
     shed.board.0.lock().calendar_error_nanos = -DAY_NANOS;

@@ -9,6 +9,7 @@ use crate::clock::SECOND_NANOS;
 use crate::*;
 
 pub(super) const DAY_NANOS: i64 = 86_400 * SECOND_NANOS;
+const LINES: &str = "text/plain";
 
 pub(super) struct Nodes {
     board: Board,
@@ -19,6 +20,7 @@ pub(super) struct Nodes {
     /// A body with this text is refused.
     pub(super) refused: Option<&'static str>,
     pub(super) stuck_table: Option<&'static str>,
+    pub(super) clock_error_nanos: i64,
     pub(super) requests: usize,
     /// A line that is applied twice is here twice.
     pub(super) tables: BTreeMap<String, Vec<String>>,
@@ -30,7 +32,9 @@ impl Nodes {
         let (table, now) = (request.target.path[0].clone(), self.board.0.lock().now_nanos);
         let text = str::from_utf8(&request.body).unwrap();
         self.keys.retain(|_, it| now - it.1 <= DAY_NANOS);
-        let key = (table.clone(), request.key.clone());
+        // A key that comes with other lines is another key.
+        let lines = if request.target.content_type == LINES { text } else { "" };
+        let key = (table.clone(), format!("{}{lines}", request.key));
         match self.keys.get(&key) {
             _ if self.stuck_table == Some(&table) => Outcome::Unknown,
             Some((body, _)) if *body == request.body => Outcome::Committed,
@@ -54,7 +58,7 @@ impl Swarm for Nodes {
     fn ready(&mut self) -> Option<i64> {
         let mut machine = self.board.0.lock();
         // Nodes differ on the time.
-        let error = machine.random.random_range(-2..=2) * SECOND_NANOS;
+        let error = machine.random.random_range(-2..=2) * SECOND_NANOS + self.clock_error_nanos;
         (machine.step().is_ok() && !self.is_cut_off).then_some(machine.now_nanos + error)
     }
 
@@ -89,6 +93,7 @@ impl Shed {
             loses_replies: false,
             refused: Some("bad"),
             stuck_table: None,
+            clock_error_nanos: 0,
             requests: 0,
             tables: BTreeMap::new(),
             keys: BTreeMap::new(),
@@ -137,7 +142,8 @@ impl Shed {
 }
 
 fn packed(table: &str, body: Body) -> Packed {
-    let target = Target { path: vec![table.into()], query: vec![], content_type: String::new() };
+    let content_type = if matches!(body, Body::Points(_)) { LINES } else { "text/csv" }.into();
+    let target = Target { path: vec![table.into()], query: vec![], content_type };
     Packed::new(&Batch { target, tables: vec![table.into()], body, is_local: true }).unwrap()
 }
 
