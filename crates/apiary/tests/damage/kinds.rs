@@ -111,6 +111,7 @@ pub(crate) const KINDS: &[Kind] = &[
     kind("hints/_swarm/unsettled/<hash>", "hints/_swarm/unsettled/aa", Planted("{}"), CostsOnlyTime),
     kind("hints/_swarm/running/<node>", "hints/_swarm/running/00000000000000aa", Planted("{}"), CostsOnlyTime),
     kind("hints/_swarm/stops/<node>.<n>", "hints/_swarm/stops/00000000000000aa.0", Planted("{}"), CostsOnlyTime),
+    kind("hints/_swarm/forwarders/<hash>", "hints/_swarm/forwarders/aa", Planted("{}"), CostsOnlyTime),
     kind("hints/_swarm/laggards", "hints/_swarm/laggards", Planted("{}"), CostsOnlyTime),
     kind("hints/_swarm/asked", "hints/_swarm/asked", Planted("{}"), CostsOnlyTime),
     kind("jobs/KEY/job", "jobs/*/job", Last, IsAnErrorUnlessLost),
