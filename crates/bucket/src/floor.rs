@@ -66,11 +66,6 @@ impl Floor {
         self.read_from(&Chain::new(bucket, &self.chain.prefix)).await
     }
 
-    /// The same through another handle on the `bucket`.
-    pub async fn read_through(&self, bucket: Bucket) -> Result<Slot> {
-        self.read_from(&Chain::new(bucket, &self.chain.prefix)).await
-    }
-
     /// The same, for a reader that knows nothing of a floor that has likely risen. That takes two round trips and not four.
     pub async fn read_first(&self) -> Result<Slot> {
         if self.mark().next > Slot::FIRST {
