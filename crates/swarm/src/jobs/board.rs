@@ -311,13 +311,17 @@ impl Board {
         let (place, started) = (env.random_fraction(), env.now());
         let (mut share, unhurried) = (place, chain(&self.member.bucket().unhurried()));
         loop {
-            let sent = env.now();
+            let (mut sent, before) = (env.now(), self.known.read(|known| known.next));
             let chain = if self.is_one_of_many_asleep() { &unhurried } else { &self.chain };
             if let Err(error) = self.refresh_by(chain).await {
                 tracing::debug!(%error, "cannot read the board");
                 back_off(env).await;
             }
             let seen = self.known.read(|known| known.next);
+            // Making sure that a new entry is the last was as good as a poll.
+            if seen != before && self.is_hinted() {
+                sent = sent.max(env.now().earlier_by(self.member.bucket().round_trip()));
+            }
             let mut interval = self.own_interval().mul_f64(share);
             share = 0.95 + env.random_fraction() / 10.0;
             // A node that has just started cannot tell yet how large the swarm is.

@@ -12,13 +12,14 @@ use super::keys::JobKey;
 use super::participant_set::{self, ParticipantSet};
 use super::{Error, Handle, Jobs, Kind, Spec};
 
-/// Holds all who look for one job to about 4,000 GETs a second. S3 allows one prefix 5,500.
-const PAUSE_PER_NODE: Duration = Duration::from_micros(250);
+/// Holds a thousand nodes to 4,000 GETs a second. S3 allows one prefix 5,500.
+const LEAST_PAUSE_OF_MANY: Duration = Duration::from_millis(250);
 const PAUSE: (Duration, Duration) = (Duration::from_millis(5), Duration::from_secs(5));
 
 /// The time between two looks by one of so many `nodes`, which has `waited` for a job that is posted.
 pub(super) fn pause(waited: Duration, nodes: usize) -> Duration {
-    (waited / 2).max(PAUSE_PER_NODE * nodes as u32).clamp(PAUSE.0, PAUSE.1)
+    let least = if nodes > participant_set::SMALLEST { LEAST_PAUSE_OF_MANY } else { PAUSE.0 };
+    (waited / 2).clamp(least, PAUSE.1)
 }
 
 /// The nodes that have been told of a job, and by when all will have heard.

@@ -55,7 +55,7 @@ pub(super) struct Timings {
 
 pub(super) const TIMINGS: Timings = Timings {
     marks: [(0.75, 0.3), (0.5, 1.2)],
-    lead: Duration::from_millis(1_300),
+    lead: Duration::from_secs(1),
     fewest_tasks_of_site: 12,
     site_lags_by: 5,
     least_age: Duration::from_millis(1_500),
