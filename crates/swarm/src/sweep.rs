@@ -140,7 +140,6 @@ async fn sweep(member: &Member, age: Duration) -> Result<Vec<NodeId>> {
         garbage
             .extend(old_keys.filter(|key| is_probe_key(key) || keys::parse_notice(key).is_some()));
     }
-    garbage.extend(crate::running::old_keys(bucket, old).await?);
     // An id that goes too soon can let its statement apply twice, so two clocks must agree.
     let now_ms = now.min(bucket.store_time()).timestamp_millis();
     let has_expired = |date_ms: i64| {
@@ -148,9 +147,10 @@ async fn sweep(member: &Member, age: Duration) -> Result<Vec<NodeId>> {
             && now_ms - date_ms <= (STATEMENTS_KEPT_FOR + LONGEST_SILENCE).as_millis() as i64
     };
     garbage.extend(old_statements(bucket, before.next, has_expired).await?);
-    // Only a departure leaves such a hint behind, so a swarm at rest does not pay for the listing.
+    // Only a departure leaves such hints behind, so a swarm at rest does not pay for the listings.
     if member.roster().nodes().iter().any(|node| node.state != NodeState::Alive) {
         garbage.extend(member.past_board_hints().await?);
+        garbage.extend(crate::running::old_keys(bucket, old).await?);
     }
     bucket.delete(&garbage).await?;
     bucket.tidy(keys::LEASES, age).await?;

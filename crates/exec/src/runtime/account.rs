@@ -103,6 +103,7 @@ pub struct Scanning {
     account: Option<Account>,
     expected_rows: u64,
     rows: AtomicU64,
+    is_finished: AtomicBool,
 }
 
 impl Scanning {
@@ -110,20 +111,28 @@ impl Scanning {
     pub fn new(expected_rows: u64) -> Scanning {
         let account = with_current_query(|query| query.account.clone());
         account.iter().for_each(|it| _ = it.0.rows_to_scan.fetch_add(expected_rows, Relaxed));
-        Scanning { account, expected_rows, rows: AtomicU64::default() }
+        Scanning { account, expected_rows, rows: 0.into(), is_finished: false.into() }
     }
 
     /// Notes that it has read, or ruled out, so many more `rows`.
     pub fn advance(&self, rows: u64) {
-        let left = self.expected_rows.saturating_sub(self.rows.fetch_add(rows, Relaxed));
-        self.account.iter().for_each(|it| _ = it.0.rows_scanned.fetch_add(rows.min(left), Relaxed));
+        self.rows.fetch_add(rows, Relaxed);
+        self.account.iter().for_each(|it| _ = it.0.rows_scanned.fetch_add(rows, Relaxed));
+    }
+
+    /// Notes that it has come to its end. If it had fewer rows than expected, another partition has more.
+    pub fn finish(&self) {
+        self.is_finished.store(true, Relaxed);
     }
 }
 
+/// One that is given up, as when its query starts again, no longer counts.
 impl Drop for Scanning {
     fn drop(&mut self) {
-        let left = self.expected_rows.saturating_sub(*self.rows.get_mut());
-        self.account.iter().for_each(|it| _ = it.0.rows_to_scan.fetch_sub(left, Relaxed));
+        if let Some(account) = self.account.as_ref().filter(|_| !self.is_finished.load(Relaxed)) {
+            account.0.rows_to_scan.fetch_sub(self.expected_rows, Relaxed);
+            account.0.rows_scanned.fetch_sub(self.rows.load(Relaxed), Relaxed);
+        }
     }
 }
 

@@ -447,9 +447,10 @@ impl ScanExec {
             (None, _) => Box::new(|_, _| {}),
         };
         let rows = self.files.iter().map(|file| file.rows).sum::<u64>();
-        let scanning = crate::runtime::Scanning::new(rows / self.partitions.len() as u64);
+        let scanning = Arc::new(crate::runtime::Scanning::new(rows / self.partitions.len() as u64));
+        let advancing = Arc::clone(&scanning);
         let witness: Witness = Box::new(move |file, rows| {
-            scanning.advance(rows);
+            advancing.advance(rows);
             witness(file, rows);
         });
         let mut input = match &self.selection.series_order {
@@ -463,6 +464,7 @@ impl ScanExec {
                     yield vectors;
                 }
             }
+            scanning.finish();
             if let Some(auditor) = auditor {
                 auditor.finish(partition, total.load(Ordering::SeqCst));
             }

@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! hints/_swarm/running/NODE    the page of a node's long statements, which it deletes when it has none
-//! hints/_swarm/stops/NODE.N    the Nth request to that node to stop one
+//! hints/_swarm/stops/NODE.N    the Nth request to that node to stop one, which goes with the page
 //! ```
 
 use std::sync::Arc;
@@ -61,13 +61,15 @@ pub(super) async fn keep_publishing(shared: Arc<Shared>) {
         };
         shared.env().sleep_until(began + LISTED_AFTER).await;
         if !shared.statements(LISTED_AFTER).is_empty() {
-            let node = shared.node();
+            let (node, first_stop) = (shared.node(), next_stop.load(Relaxed));
             tokio::select! {
                 biased;
                 () = write_while_any_lasts(&shared, node, &next_stop) => {}
                 never = take_requests(&shared, node, &next_stop) => never,
             }
-            shared.member.bucket().delete(&[page_key(node)]).await.ok();
+            let stops = (first_stop..next_stop.load(Relaxed)).map(|slot| stop_key(node, slot));
+            let keys = Vec::from_iter(stops.chain([page_key(node)]));
+            shared.member.bucket().delete(&keys).await.ok();
         }
     }
 }
@@ -155,7 +157,7 @@ pub(super) async fn read_others(member: &Member) -> Result<Vec<Statement>> {
     Ok(pages.into_iter().flatten().flat_map(|it| it.statements).collect())
 }
 
-/// The requests, and the pages of dead nodes, that were written before `old`.
+/// The requests and pages that nodes have left behind, and that were written before `old`.
 pub(crate) async fn old_keys(bucket: &Bucket, old: DateTime<Utc>) -> Result<Vec<String>> {
     let (mut pages, mut stops) = futures::try_join!(bucket.list(PAGES), bucket.list(STOPS))?;
     pages.retain(|it| node_of_page(it).is_some());

@@ -62,6 +62,8 @@ async fn among_many_nodes_only_the_busy_are_read_and_racing_stops_all_arrive() {
         assert_eq!(ended.unwrap().unwrap().state, JobState::Cancelled);
     }
     assert_eq!(registers[0].all().await.unwrap(), []);
+    sleep(seconds(30)).await;
+    assert_eq!(swarm.store.contents("hints/_swarm/stops").len(), 0);
 }
 
 #[tokio::test(start_paused = true)]
