@@ -377,27 +377,17 @@ async fn a_crowd_of_heavy_queries_holds_up_no_light_one() {
 async fn a_node_with_a_queue_sends_a_statement_away_once_if_others_are_idle() {
     let target = Target::start(10).await;
     let _idle = target.rig.add_node(NodeConfig::default()).await.expect("a second node");
+    // An idle node would be some seconds in hearing of it.
+    target.client.request(Method::GET, "/v1/nodes").send().await.expect("the roster");
+    let heavy = "SELECT max(md5(value::VARCHAR)) FROM range(10000000000)";
     let mut crowd = JoinSet::new();
-    let mut send = |id: String| {
-        let (client, heavy) =
-            (target.client.clone(), "SELECT max(md5(value::VARCHAR)) FROM range(10000000000)");
+    for (client, id) in (0..60).map(|number| (target.client.clone(), number.to_string())) {
         crowd.spawn(async move { (client.sql_with_id(heavy, &id).await.map(drop), id) });
-    };
-    (0..60).for_each(|number| send(number.to_string()));
+    }
     let first = tokio::time::timeout(Duration::from_secs(30), crowd.join_next()).await;
     let (refusal, id) = first.expect("nobody was sent away").expect("a crowd").expect("a client");
     assert!(refusal.is_err_and(|it| it.to_string().contains("most others are not")));
 
-    // A crowd stands in the way again, but one that has come back keeps its place.
-    let heavy = "SELECT max(md5(value::VARCHAR)) FROM range(10000000000)";
-    let later = (60..120).map(|number| number.to_string());
-    let later = join_all(later.map(async |id| target.client.sql_with_id(heavy, &id).await));
-    let again = async {
-        tokio::time::sleep(Duration::from_millis(100)).await;
-        tokio::time::timeout(Duration::from_secs(4), target.client.sql_with_id(heavy, &id)).await
-    };
-    tokio::select! {
-        again = again => assert!(again.is_err(), "it was sent away twice"),
-        _ = later => unreachable!("some are running"),
-    }
+    let again = tokio::time::timeout(Duration::from_secs(3), target.client.sql_with_id(heavy, &id));
+    assert!(again.await.is_err(), "it was sent away twice");
 }

@@ -9,8 +9,9 @@ from contextlib import contextmanager
 from typing import Any
 
 import psycopg
-from cluster import ENDLESS, NODES, URLS, call, eventually, token
 from psycopg import errors
+
+from cluster import ENDLESS, NODES, URLS, call, eventually, token
 
 Row = dict[str, Any]
 
@@ -22,9 +23,7 @@ FORGOTTEN_CONDITION = "SELECT count(*) FROM t a, t b, t c WHERE a.x * b.x < c.x 
 ROWS = 120_000
 
 
-def http(
-    secret: str, path: str, body: Row | None = None, method: str | None = None, node: int = 1
-) -> tuple[int, Any]:
+def http(secret: str, path: str, body: Row | None = None, method: str | None = None, node: int = 1) -> tuple[int, Any]:
     data = json.dumps(body).encode() if body else None
     status, text = call(f"{URLS[node]}/v1/{path}", data, method, {"Authorization": f"Bearer {secret}"})
     return status, json.loads(text or "null")
@@ -122,7 +121,9 @@ class Running(unittest.TestCase):
 
     def test_a_cancelled_write_applies_nothing_and_says_so(self) -> None:
         with log_in(ADMIN) as writer:
-            sent = self.begin(writer.execute, "INSERT INTO t SELECT value, 0 FROM range(1e15::bigint) WHERE value % 1000000007 = 0")
+            sent = self.begin(
+                writer.execute, "INSERT INTO t SELECT value, 0 FROM range(1e15::bigint) WHERE value % 1000000007 = 0"
+            )
             [row] = eventually(listed)
             self.assertEqual(http(ADMIN, f"queries/{row['id']}", method="DELETE")[1]["state"], "cancelled")
             self.assertIsInstance(sent.exception(), errors.QueryCanceled)
