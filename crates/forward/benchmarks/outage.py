@@ -33,11 +33,13 @@ NODES = 3
 
 class Shed:
     def __init__(self, stack: contextlib.ExitStack, programs: Path, port: int) -> None:
-        self.stack, self.apiary, self.port = stack, programs / "apiary", port
+        self.stack, self.apiary, self.port = stack, str(programs / "apiary"), port
         self.folder = Path(stack.enter_context(tempfile.TemporaryDirectory()))
         lab = ["cluster", "--nodes", str(NODES), "--sites", "1", "--profile", "rural-queued"]
         node = ["--", "--memory", "640MiB", "--threads", "2"]
-        self.cluster = json.loads(self.start(programs / "apiary-lab", *lab, *node, stdout=subprocess.PIPE).stdout.readline())
+        announcement = self.start(programs / "apiary-lab", *lab, *node, stdout=subprocess.PIPE).stdout
+        assert announcement
+        self.cluster = json.loads(announcement.readline())
         self.urls = [node["url"] for node in self.cluster["nodes"]]
         self.admin, self.token = self.make_token("admin"), self.make_token("write")
         self.start_forwarder()
@@ -52,7 +54,7 @@ class Shed:
         return subprocess.check_output(command, env=self.cluster["env"], text=True).strip()
 
     def start_forwarder(self) -> None:
-        flags = ["--listen", f"127.0.0.1:{self.port}", "--spool", self.folder / "spool", "--to", ",".join(self.urls)]
+        flags = ["--listen", f"127.0.0.1:{self.port}", "--spool", f"{self.folder}/spool", "--to", ",".join(self.urls)]
         self.forwarder = self.start(self.apiary, "forward", *flags, env={"APIARY_TOKEN": self.token})
 
     def order(self, do: str, **rest: Any) -> Any:
@@ -64,7 +66,7 @@ class Shed:
 
     def metric(self, name: str) -> int:
         page = patiently(lambda: call(f"http://127.0.0.1:{self.port}/metrics", self.token))
-        return int(re.search(rf"^apiary_forward_{name} (\d+)", page, re.MULTILINE)[1])
+        return int(re.findall(rf"^apiary_forward_{name} (\d+)", page, re.MULTILINE)[0])
 
     def wait_until_drained(self) -> None:
         while self.metric("backlog_bytes"):
@@ -76,7 +78,7 @@ class Shed:
         return sum(it["requests"] for it in puts), sum(it["bytes_up"] for it in puts)
 
     def peak_mib(self) -> int:
-        return int(re.search(r"VmHWM:\s+(\d+)", Path(f"/proc/{self.forwarder.pid}/status").read_text())[1]) >> 10
+        return int(re.findall(r"VmHWM:\s+(\d+)", Path(f"/proc/{self.forwarder.pid}/status").read_text())[0]) >> 10
 
 
 def call(url: str, token: str, body: dict | None = None) -> str:
@@ -158,7 +160,9 @@ def recipes(shed: Shed, options: argparse.Namespace) -> None:
         time.sleep(options.margin_s)
     time.sleep(60)  # Telegraf backs off after a failure.
     shed.wait_until_drained()
-    print(f"{len(sent)} readings for each recipe; kills: {dict(kills)}; the backlog had {backlog[0]} bytes and {backlog[1]} s")
+    print(
+        f"{len(sent)} readings for each recipe; kills: {dict(kills)}; the backlog had {backlog[0]} bytes and {backlog[1]} s"
+    )
     is_right = shed.metric("set_aside") == 0
     for table, column in ("moisture", "value"), ("uplinks", "object_sent"):
         rows = shed.sql(f"SELECT {column}, extract(epoch FROM time) - {column} AS late FROM {table}")
@@ -200,9 +204,13 @@ def backlog(shed: Shed, options: argparse.Namespace) -> None:
             at, sensor = first + n // READINGS_A_SECOND, n % READINGS_A_SECOND
             field, moisture, heat = sensor // 8, luck.randrange(200, 400) / 1000, luck.randrange(1000, 1500) / 100
             if options.format == "lines":
-                lines.append(f"soil,field={field},sensor=s{sensor:04} moisture={moisture},temperature={heat},n={n}i {at}")
+                lines.append(
+                    f"soil,field={field},sensor=s{sensor:04} moisture={moisture},temperature={heat},n={n}i {at}"
+                )
             else:
-                lines.append(f"{datetime.fromtimestamp(at, UTC).isoformat()},{field},s{sensor:04},{moisture},{heat},{n}")
+                lines.append(
+                    f"{datetime.fromtimestamp(at, UTC).isoformat()},{field},s{sensor:04},{moisture},{heat},{n}"
+                )
         path = "/api/v2/write?precision=s" if options.format == "lines" else "/v1/tables/soil/rows"
         headers = {"Authorization": f"Bearer {shed.token}", "Content-Type": "text/csv"}
         headers |= {"Idempotency-Key": str(start)} if options.format == "keyed" else {}
@@ -215,7 +223,9 @@ def backlog(shed: Shed, options: argparse.Namespace) -> None:
     with meanwhile(ask):
         shed.wait_until_drained()
         took_s, after = time.time() - began, shed.puts()
-    print(f"{rows} rows, {spooled >> 20} MiB in the spool, drained in {took_s:.0f} s; peak memory {shed.peak_mib()} MiB")
+    print(
+        f"{rows} rows, {spooled >> 20} MiB in the spool, drained in {took_s:.0f} s; peak memory {shed.peak_mib()} MiB"
+    )
     print(f"a light question: before, {idle}; meanwhile, {describe_waits()}")
     print(f"the shed made {after[0] - before[0]} PUTs meanwhile, of {(after[1] - before[1]) >> 20} MiB")
     assert shed.sql("SELECT count(*), sum(n), max(n) FROM soil") == [(rows, rows * (rows - 1) // 2, rows - 1)]
