@@ -52,6 +52,7 @@ const BUSY_IF_DUE_WITHIN: Duration = Duration::from_secs(60);
 const QUIET_AFTER: Duration = Duration::from_secs(60);
 const LONGEST_BEGINNING: Duration = Duration::from_secs(2);
 const UNSTRETCHED_TABLES: usize = 4;
+const MOST_STRETCH_IF_BUSY: u32 = 2;
 const STRETCH_OF_A_VIEW: u32 = 32;
 /// A dropped table is gone once its ledger has stood still for this long, and no upkeep task waits for anything.
 const GONE_AFTER: Duration = Duration::from_secs(5 * 60);
@@ -376,7 +377,10 @@ impl UpkeepOwner {
                 }
                 Err(error) => tracing::debug!(table = %self.table, %error, "cannot follow"),
             }
-            env.sleep(env.jitter(pause_after(env.since(changed), SLOWEST_LEDGER_POLL))).await;
+            // Among many tables each gains files more slowly.
+            let least = FASTEST_POLL * self.stretch().min(MOST_STRETCH_IF_BUSY);
+            let pause = pause_after(env.since(changed), SLOWEST_LEDGER_POLL).max(least);
+            env.sleep(env.jitter(pause)).await;
             if env.since(changed) > QUIET_AFTER {
                 // While we report that we are busy, nobody steps in for a version that we have missed.
                 let is_busy =

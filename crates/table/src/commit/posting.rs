@@ -52,17 +52,11 @@ impl<'a> Posting<'a> {
         let Context { ledger, common, .. } = self.context;
         let (sender, env) = (&common.bundle_sender, ledger.bucket.env());
         let place = (&ledger.table, self.queued.node, self.queued.slot);
-        let Some(bundle) =
-            sender.send(&ledger.bucket, place, &self.bytes, self.context.is_committer()).await
-        else {
+        let Some(bundle) = sender.send(&ledger.bucket, place, &self.bytes).await else {
             return Fate::GivenUp;
         };
         let (patience, (until_answered, answered)) = (bundle.patience(), oneshot::channel());
-        let belongs_here = bundle.belongs_here(&ledger.table);
         self.note_landed(|outstanding| outstanding.bundled = Some((bundle, until_answered)));
-        if belongs_here {
-            self.context.unseat_committer();
-        }
         tokio::select! {
             biased;
             _ = answered => {

@@ -39,7 +39,6 @@ const MOST_SENDINGS: usize = 3;
 /// If the pin on a recent base version lands within this time, the version still counts as recent
 /// and need not be read again.
 const PROMPT_PIN: Duration = Duration::from_secs(1);
-const UNSEAT_AGAIN_AFTER: Duration = Duration::from_secs(5);
 const RETRY: Duration = Duration::from_millis(500);
 
 /// The handle on a writer. Dropping it stops the writer's work.
@@ -83,8 +82,6 @@ pub(crate) struct Context {
     to_committer: Mutex<Option<mpsc::UnboundedSender<QueuedRequest>>>,
     stints: mpsc::UnboundedSender<mpsc::UnboundedReceiver<QueuedRequest>>,
     wins: mpsc::UnboundedSender<Won>,
-    /// When it last unseated a committer that was at work, and how long it must wait to do so again.
-    last_unseated: Mutex<Option<(Moment, Duration)>>,
     ringing: Mutex<BTreeMap<NodeId, Task<()>>>,
     /// The damage that last kept this node from following or extending the ledger, and when that attempt began.
     damage: Watched<Option<(Moment, Error)>>,
@@ -111,7 +108,6 @@ impl Writer {
             to_committer: Mutex::default(),
             stints,
             wins,
-            last_unseated: Mutex::default(),
             ringing: Mutex::default(),
             damage: Watched::default(),
         });
@@ -439,15 +435,6 @@ impl Context {
             }
             self.stints.send(receiver).ok();
             *to_committer = Some(sender);
-        }
-    }
-
-    /// Steps in though another committer may be at work. Two nodes may both want the table, so each tries ever more seldom.
-    pub(crate) fn unseat_committer(&self) {
-        let (now, mut last) = (self.ledger.bucket.env().now(), self.last_unseated.lock());
-        if !self.is_committer() && last.is_none_or(|(at, pause)| now - at >= pause) {
-            *last = Some((now, last.map_or(UNSEAT_AGAIN_AFTER, |(_, pause)| pause * 3)));
-            self.step_in();
         }
     }
 

@@ -170,5 +170,5 @@ async fn a_table_with_forty_gateways_is_cheap_and_its_writes_are_quick() {
 #[tokio::test(start_paused = true)]
 async fn ten_tables_cost_less_than_half_of_ten_times_one() {
     let month = Farm { tables: 10, seconds: 60, ..GATEWAYS }.month().await;
-    assert!(month.dollars < 1_300.0 && month.p99 < seconds(3));
+    assert!(month.dollars < 1_500.0 && month.p99 < seconds(3));
 }

@@ -104,8 +104,7 @@ async fn keep_reading(bucket: Bucket, recipients: Arc<Recipients>) {
 
 /// The parts of the bundles that have not been `seen`. A failure is as good as none.
 async fn read_new(bucket: &Bucket, seen: &mut BTreeSet<String>) -> Vec<(NodeId, Part)> {
-    // Every table's next version waits for the slowest of these requests.
-    let (bucket, mut bytes) = (&bucket.pressing(), 0);
+    let mut bytes = 0;
     let Ok(lines) = bucket.list(BUNDLES).await else { return Vec::new() };
     seen.retain(|key| lines.binary_search_by(|line| line.key.cmp(key)).is_ok());
     let new = lines.into_iter().filter(|line| !seen.contains(&line.key)).take_while(|line| {

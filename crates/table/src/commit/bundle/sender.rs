@@ -7,7 +7,6 @@ use std::time::Duration;
 use apiary_bucket::{Bucket, Moment, Slot, Watched};
 use apiary_swarm::{NodeId, bundle_key};
 use bytes::Bytes;
-use parking_lot::Mutex;
 
 use super::{Part, SLOWEST_LISTING, encode};
 use crate::TableName;
@@ -22,8 +21,6 @@ const LANDS_WITHIN: Duration = Duration::from_secs(2);
 /// After a bundle has gone unanswered, none is sent for this long. It doubles each time, until one is answered.
 const FIRST_PAUSE: Duration = Duration::from_secs(20);
 const LONGEST_PAUSE: Duration = Duration::from_secs(30 * 60);
-/// One node commits for up to so many of a bundle's tables.
-const TABLES_PER_COMMITTER: usize = 16;
 /// About so many nodes may be waiting for the same committer.
 const CROWD: usize = 64;
 
@@ -48,9 +45,7 @@ pub(crate) struct Bundle {
     key: String,
     /// Whether it has landed, once that is known.
     has_landed: Watched<Option<bool>>,
-    /// Its tables, and whether this node was the committer of each.
-    tables: Mutex<BTreeMap<TableName, bool>>,
-    /// Its writers' place in line to step in. They share one, so that one node takes over all the tables.
+    /// Its writers' place in line to step in. They share one, so that few nodes take over the tables, and list the bundles.
     pub(crate) place: f64,
 }
 
@@ -62,14 +57,6 @@ impl Drop for Bundle {
 }
 
 impl Bundle {
-    /// Whether this node had better commit for `table`, since it does so for the first of its group. Every
-    /// committer must list and read all bundles, so tables that are written together should share one.
-    pub(crate) fn belongs_here(&self, table: &TableName) -> bool {
-        let tables = self.tables.lock();
-        let place = tables.keys().take_while(|other| *other < table).count();
-        tables.values().nth(place - place % TABLES_PER_COMMITTER) == Some(&true)
-    }
-
     /// How long its writers wait for their commit results, before they fill their slots.
     pub(crate) fn patience(&self) -> Duration {
         SLOWEST_LISTING * 3 / 2 + self.bucket.round_trip() * 14
@@ -100,7 +87,6 @@ impl BundleSender {
         bucket: &Bucket,
         (table, node, slot): (&TableName, NodeId, Slot),
         commit_request: &Bytes,
-        is_committer: bool,
     ) -> Option<Arc<Bundle>> {
         if commit_request.len() > MOST_PART_BYTES {
             return None;
@@ -112,7 +98,6 @@ impl BundleSender {
             (bundle.node == node && bytes < FULL_BYTES).then(|| {
                 let commit_request = commit_request.to_vec();
                 parts.push(Part { table: table.clone(), slot, commit_request });
-                bundle.tables.lock().insert(table.clone(), is_committer);
                 bundle.clone()
             })
         })?;
@@ -132,8 +117,7 @@ impl BundleSender {
             bundle.has_landed.change(|it| *it = Some(has_landed));
         };
         bucket.spawn(send).detach();
-        let (bucket, tables) = (bucket.clone(), Mutex::default());
-        (Arc::new(Bundle { bucket, node, key, has_landed, tables, place }), Vec::new())
+        (Arc::new(Bundle { bucket: bucket.clone(), node, key, has_landed, place }), Vec::new())
     }
 
     pub(crate) fn note_answered(&self, now: Moment) {
