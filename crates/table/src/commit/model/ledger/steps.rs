@@ -388,7 +388,8 @@ impl Ledger {
             return true;
         }
         let mut world = World { committer: None, ..world.clone() };
-        for _ in 0..3 {
+        // Each round commits one commit request, and the next reads its result.
+        for _ in 0..=self.commit_requests.max(2) {
             self.take(&mut world, Action::CheckFloor);
             while world.is_waiting()
                 && let Some(version) = world.history.get(world.writer.next.0 as usize).cloned()
