@@ -229,6 +229,8 @@ impl Committer<'_> {
         let (now, others) = (bucket.env().now(), traffic.awake.saturating_sub(1) as u32);
         let pace =
             match traffic.awake > FEW_WRITE_QUEUES && !traffic.is_any_busy && !is_near(bucket) {
+                // Their listing sets the pace.
+                true if traffic.bundled * 2 > traffic.awake => *STEADY_PACE.start(),
                 true => Duration::from_secs_f64(
                     COMMIT_REQUESTS_PER_VERSION / traffic.commit_requests_per_second,
                 )

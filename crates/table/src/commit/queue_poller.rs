@@ -133,7 +133,7 @@ struct Rhythm {
 pub(crate) struct Traffic {
     pub(crate) awake: usize,
     /// How many of those are written in bundles.
-    bundled: usize,
+    pub(crate) bundled: usize,
     /// How many of those have said when their next commit request is due, and are not late with it.
     punctual: usize,
     /// Whether the clients of any write as fast as they are answered.
