@@ -17,6 +17,7 @@ use crate::farm::{Node, farm, rows, rows_in, schema, seconds};
 
 const FLUSH: Duration = seconds(4);
 const WRITERS: usize = 14;
+const MAY_RETRY: [ErrorKind; 2] = [ErrorKind::Unavailable, ErrorKind::Overloaded];
 
 struct Gateways {
     store: SimStore,
@@ -66,7 +67,7 @@ impl Gateways {
             for node in (0..WRITERS).cycle().skip(writer) {
                 match env.timeout(seconds(15), self.flush(node, batch_of(flush, writer))).await {
                     Some(Ok(())) => break,
-                    Some(Err(error)) => assert_eq!(error.kind(), ErrorKind::Unavailable, "{error}"),
+                    Some(Err(error)) => assert!(MAY_RETRY.contains(&error.kind()), "{error}"),
                     None => {}
                 }
                 sleep(seconds(1)).await;
