@@ -79,5 +79,6 @@ and each file is compared once with their union. In `the_time_to_commit_a_backlo
 
 **Nothing bounded the queue.** Once requests waited 30 s, every client gave up and sent its rows again. A writer now refuses new rows while its queue stands.
 The first rule refused while the oldest request was 6 s old, and only just after a late answer. With 20 writes a second for an uplink that carries about five, that still let 230 of 1,500 time out, beside 176 that were answered.
-So once two versions have answered late, no write joins a request that is 2 s old. Then 416 were answered, the rest were refused, and none timed out.
+The second let no write join a request that was 2 s old, once two versions had answered late. Then 416 were answered and none timed out, but the backlog of an outage no longer cleared within its test's 15 s.
+So the answers must now have been late for 12 s.
 Neither change has been run at 160 files a second on real nodes.

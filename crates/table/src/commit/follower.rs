@@ -341,8 +341,8 @@ impl Follower<'_> {
             let Some(Outstanding { waiters, table_when_sent, landed_at, .. }) = answered else {
                 continue;
             };
-            let wait = landed_at.map(|at| ledger.bucket.env().since(at)).unwrap_or_default();
-            unanswered.congestion.lock().note_answer(entry.version, wait);
+            let now = ledger.bucket.env().now();
+            unanswered.congestion.lock().note_answer(now, now - landed_at.unwrap_or(now));
             self.context.common.acknowledgements.note(&ledger.table, entry);
             let table_when_sent =
                 table_when_sent.unwrap_or_else(|| self.head_hint.definition.clone());
