@@ -23,7 +23,9 @@ type Rule = fn(&SessionState, &LogicalPlan) -> Result<Option<LogicalPlan>>;
 /// The optimised `plan` in those forms, unless it has them.
 pub(super) fn rewrite(session: &SessionState, plan: &LogicalPlan) -> Result<Option<LogicalPlan>> {
     let mut rules: &[Rule] =
-        &[join_bounds::rewrite, null_safe_keys::rewrite, time_lists::rewrite, unions::top_rows];
+        &[join_bounds::rewrite, null_safe_keys::rewrite, time_lists::rewrite, |_, it| {
+            unions::top_rows(it)
+        }];
     let mut rewritten = None;
     for _ in 0..MOST_ROUNDS {
         let plan = rewritten.as_ref().unwrap_or(plan).clone().transform_up_deep(|node| {

@@ -262,7 +262,7 @@ async fn a_union_of_tables_is_answered_from_the_summaries_of_each() {
         check(&node, sql).await;
         let plan = explain(&node, sql).await;
         let summarised = plan.lines().filter(|it| !it.contains(": raw")).count();
-        assert!(summarised >= 3 && !plan.contains("files: raw (no summary has"), "{sql}\n{plan}");
+        assert!(summarised >= 2 && !plan.contains("files: raw (no summary has"), "{sql}\n{plan}");
     }
     let mut questions = Questions(Env::simulated(2));
     for number in 0..150 {

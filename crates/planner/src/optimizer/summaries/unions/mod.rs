@@ -12,7 +12,6 @@ mod merge;
 use std::sync::Arc;
 
 use datafusion::common::{JoinType, Result};
-use datafusion::execution::SessionState;
 use datafusion::logical_expr::{Aggregate, Expr, LogicalPlan, Projection, Sort, Union, ident};
 
 use super::ends::MOST_ROWS;
@@ -109,18 +108,22 @@ fn united(branches: Vec<LogicalPlan>) -> Result<LogicalPlan> {
 }
 
 /// `plan`, if it is a sort of a union with a small limit, with that sort in each branch too.
-pub(crate) fn top_rows(session: &SessionState, plan: &LogicalPlan) -> Result<Option<LogicalPlan>> {
+pub(crate) fn top_rows(plan: &LogicalPlan) -> Result<Option<LogicalPlan>> {
     let LogicalPlan::Sort(Sort { expr: order, input, fetch: Some(rows) }) = plan else {
         return Ok(None);
     };
-    let suits = *rows <= MOST_ROWS as usize && !order.iter().any(|it| it.expr.is_volatile());
-    let Some(way) = Way::of(input)?.filter(|_| suits) else { return Ok(None) };
+    let Some(way) = Way::down(input)?.filter(|_| *rows <= MOST_ROWS as usize) else {
+        return Ok(None);
+    };
+    if has_subquery(plan)? || order.iter().any(|it| it.expr.is_volatile()) {
+        return Ok(None);
+    }
     let name = |at: usize| format!("branch{{{at}}}");
     let columns = || input.schema().columns().into_iter().enumerate();
     let mut branches = Vec::new();
     for branch in way.from(plan, 0).over_each() {
         let branch = branch?;
-        let branch = top_rows(session, &branch)?.unwrap_or(branch);
+        let branch = top_rows(&branch)?.unwrap_or(branch);
         branches.push(projected(columns().map(|(at, it)| Expr::from(it).alias(name(at))), branch)?);
     }
     let as_before = columns().map(|(at, it)| ident(name(at)).alias_qualified(it.relation, it.name));
