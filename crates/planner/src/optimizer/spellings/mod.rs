@@ -12,7 +12,9 @@ use datafusion::common::Result;
 use datafusion::common::tree_node::Transformed;
 use datafusion::execution::SessionState;
 use datafusion::logical_expr::LogicalPlan;
+use datafusion::logical_expr::utils::split_conjunction;
 
+use super::repeatable::any_node;
 use super::summaries::unions;
 
 /// The bounds that one join gives may be of use to the next, so many times over.
@@ -22,6 +24,16 @@ type Rule = fn(&SessionState, &LogicalPlan) -> Result<Option<LogicalPlan>>;
 
 /// The optimised `plan` in those forms, unless it has them.
 pub(super) fn rewrite(session: &SessionState, plan: &LogicalPlan) -> Result<Option<LogicalPlan>> {
+    // Rewriting copies the plan, which most queries are spared.
+    let may_change = |node: &LogicalPlan| match node {
+        LogicalPlan::Filter(it) => {
+            split_conjunction(&it.predicate).into_iter().any(time_lists::has_alternatives)
+        }
+        _ => matches!(node, LogicalPlan::Join(_) | LogicalPlan::Union(_)),
+    };
+    if !any_node(plan, may_change)? {
+        return Ok(None);
+    }
     let mut rules: &[Rule] =
         &[join_bounds::rewrite, null_safe_keys::rewrite, time_lists::rewrite, |_, it| {
             unions::top_rows(it)

@@ -4,7 +4,7 @@
 //! becomes a key too, with some constant in place of NULL. The test stays, and tells that constant from NULL.
 
 use arrow::datatypes::DataType::{Boolean, Date32, Timestamp};
-use datafusion::common::{NullEquality, Result, ScalarValue};
+use datafusion::common::{DFSchema, NullEquality, Result, ScalarValue};
 use datafusion::execution::SessionState;
 use datafusion::logical_expr::Operator::IsNotDistinctFrom;
 use datafusion::logical_expr::utils::{find_valid_equijoin_key_pair, split_conjunction};
@@ -27,8 +27,12 @@ fn key_for(test: &Expr, join: &Join) -> Option<(Expr, Expr)> {
     };
     let schemas = (join.left.schema(), join.right.schema());
     let (left, right) = find_valid_equijoin_key_pair(left, right, schemas.0, schemas.1).ok()??;
-    // A formula might fail on a row that the other keys had kept from it.
-    left.try_as_col().and(right.try_as_col())?;
+    // A formula might fail on a row that the other keys had kept from it. A column needs its table's name,
+    // since the key is later looked for by its text.
+    let in_full = |key: &Expr, schema: &DFSchema| {
+        schema.qualified_field_from_column(key.try_as_col()?).ok().map(Expr::from)
+    };
+    let (left, right) = (in_full(&left, schemas.0)?, in_full(&right, schemas.1)?);
     let it = left.get_type(schemas.0).ok()?;
     let is_exact =
         matches!(it, Boolean | Date32 | Timestamp(..)) || it.is_integer() || it.is_string();

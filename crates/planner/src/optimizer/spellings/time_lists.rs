@@ -52,10 +52,10 @@ pub(super) fn rewrite(session: &SessionState, plan: &LogicalPlan) -> Result<Opti
     let reader = Reader { session, schema: input.schema(), time };
 
     let conditions = split_conjunction(predicate);
-    let lists = conditions.iter().copied().filter(|it| {
-        matches!(it, Expr::InList(_) | Expr::BinaryExpr(BinaryExpr { op: Operator::Or, .. }))
-            && it.column_refs().contains(&reader.time)
-    });
+    let lists = conditions
+        .iter()
+        .copied()
+        .filter(|it| has_alternatives(it) && it.column_refs().contains(&reader.time));
     let lists = Vec::from_iter(lists.map(|it| (it, reader.tests_in(it))));
     let plain_tests: usize = lists.iter().map(|(_, tests)| tests.0).sum();
     let (mut added, mut replaced, mut all_times) = (Vec::new(), Vec::new(), None::<Stretches>);
@@ -90,6 +90,10 @@ pub(super) fn rewrite(session: &SessionState, plan: &LogicalPlan) -> Result<Opti
         condition,
         Arc::new(LogicalPlan::TableScan(scan)),
     )?)))
+}
+
+pub(super) fn has_alternatives(condition: &Expr) -> bool {
+    matches!(condition, Expr::InList(_) | Expr::BinaryExpr(BinaryExpr { op: Operator::Or, .. }))
 }
 
 struct Reader<'a> {

@@ -25,7 +25,7 @@ use super::series_times::SeriesTimes;
 use super::{Planner, Report, Rewritten, bounds, narrowing};
 use crate::optimizer::Planning;
 use crate::optimizer::column_origins::with_time;
-use crate::optimizer::repeatable::{has_subquery, is_repeatable};
+use crate::optimizer::repeatable::{any_node, has_subquery, is_repeatable};
 use crate::summary::packs::Indexes;
 
 const TIME: &str = "tied_time{}";
@@ -45,6 +45,10 @@ struct Tied<'a> {
 /// `plan`, in which such sorts read less. It has yet to be optimised again.
 pub(super) async fn rewrite(planning: &Planning, packs: &Indexes, plan: &LogicalPlan) -> Rewritten {
     let of = |node: &LogicalPlan| Tied::of(&Planner::new(&planning.state, packs, &[]), node);
+    // Narrowing copies the plan, which most queries are spared.
+    if !any_node(plan, |node| matches!(of(node), Ok(Some(_))))? {
+        return Ok(None);
+    }
     let narrowed = narrowing::rewrite(
         planning,
         ("tied times", plan),
