@@ -9,6 +9,7 @@
 
 mod affine;
 mod aggregates;
+mod between;
 mod bounds;
 mod cells;
 mod cover;
@@ -89,7 +90,11 @@ pub async fn rewrite(
 ) -> Result<Option<LogicalPlan>> {
     let shortened = last_buckets::rewrite(planning, packs, plan).await?;
     let plan = shortened.as_ref().unwrap_or(plan);
-    let (session, narrowed) = (&planning.state, extremes::rewrite(planning, packs, plan).await?);
+    let session = &planning.state;
+    let narrowed = match extremes::rewrite(planning, packs, plan).await? {
+        None => between::rewrite(planning, packs, plan).await?,
+        narrowed => narrowed,
+    };
     let (plan, is_narrowed) = match narrowed {
         Some((plan, read)) => {
             report.add(read);

@@ -1,5 +1,6 @@
 //! Summaries must never change an answer, and must be used for the questions that they are for.
 
+mod between;
 mod counters;
 mod dense;
 mod ends;

@@ -242,6 +242,33 @@ impl Questions {
         if groups.is_empty() { select } else { format!("{select} GROUP BY {}", groups.join(", ")) }
     }
 
+    /// Which groups have any row with a reading between two limits.
+    pub(super) fn about_two_limits(&self) -> String {
+        let is_joined = self.below(4) == 0;
+        let (measure, least, steps) = match self.below(4) {
+            0 => ("ticks", 99.0, 100),
+            1 => ("depth", 9.0, 16),
+            _ => ("moisture", -9.0, 84),
+        };
+        let low = least + self.below(steps) as f64 / 4.0;
+        let high = low + [0.0, 0.5, 3.0, 6.0, 80.0][self.below(5) as usize];
+        let (above, below) = (self.pick(&[">", ">="]), self.pick(&["<", "<="]));
+        let source = format!(
+            "{} AND {measure} {above} {low} AND {measure} {below} {high}",
+            self.source(is_joined)
+        );
+        let bucket = self.pick(&["date_trunc('hour', ts)", "CAST(ts AS DATE)", &self.bucket()]);
+        let key = self.pick(&["sensor", "r.field"]);
+        match self.below(4) {
+            0 => format!("SELECT DISTINCT {key}, {bucket} FROM {source}"),
+            1 => format!("SELECT {key}, count(DISTINCT {bucket}) FROM {source} GROUP BY 1"),
+            2 => format!(
+                "SELECT {bucket}, count(DISTINCT sensor), max(mode) FROM {source} GROUP BY 1"
+            ),
+            _ => format!("SELECT {key}, {bucket}, min({measure}) FROM {source} GROUP BY 1, 2"),
+        }
+    }
+
     /// The rows with the highest or lowest values of a reading. Each has only one right answer.
     pub(super) fn about_extremes(&self) -> String {
         let (measure, is_joined) = (self.pick(MEASURES), self.below(5) == 0);
