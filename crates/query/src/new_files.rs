@@ -3,12 +3,15 @@
 //! The plan that [reads ahead](crate::read_ahead) is of a version from a second or two ago, and so lacks the last few files.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use apiary_exec::error::Result;
+use apiary_exec::scan::ScanExec;
 use apiary_exec::wire::Held;
 use apiary_planner::catalog::Newest;
 use apiary_planner::resources::Resources;
 use apiary_table::{Checksums, DataFile, TableName};
+use datafusion::physical_plan::ExecutionPlan;
 use serde::{Deserialize, Serialize};
 
 use crate::early::Early;
@@ -20,7 +23,7 @@ const TINY_FILE_BYTES: u64 = 64 << 10;
 /// A sixth of a second of a shed's link.
 const MOST_BYTES: u64 = 2 << 20;
 /// So many bytes take less time on a thin link than a round trip for a file's footer.
-const MOST_MERGED_BYTES: u64 = 768 << 10;
+const MOST_WHOLE_BYTES: u64 = 768 << 10;
 /// A worker with more statements than this has no processor to spare. A dashboard's panels count twice each.
 const MOST_RUNNING_PER_THREAD: usize = 4;
 
@@ -83,15 +86,35 @@ pub(crate) fn fetch_newly_merged(
     let Some(recent) = early.recent.get().filter(|_| !resources.bucket.is_near()) else {
         return Ok(());
     };
-    let mut room_bytes = MOST_MERGED_BYTES;
+    let mut room_bytes = MOST_WHOLE_BYTES;
     for scan in Newest::in_plan(&query.logical)?.iter().filter(|it| !it.excludes_the_present) {
         let Some(recent) = recent.get(scan.snapshot.name().as_str()) else { continue };
         let paged = scan.files.iter().filter(|it| it.size_bytes > Checksums::READ_WHOLE_BYTES);
         let new = paged.filter(|file| recent.newest_files().all(|it| it.key != file.key));
         let new = new.filter(|it| is_to_fetch(resources, it, &mut room_bytes));
-        resources.bucket.prefetch(new.map(|file| file.key.clone()).collect());
+        new.for_each(|file| resources.bucket.start_reading(&file.key, &(0..file.size_bytes)));
     }
     Ok(())
+}
+
+/// Fetches whole the files of `plan` that would take one round for their footers and another for their pages, if that leaves
+/// no such file. Those of a look-up were mostly merged a moment ago, and are in no open pack yet.
+pub(crate) fn fetch_whole_to_spare_a_round(resources: &Resources, plan: &Arc<dyn ExecutionPlan>) {
+    let (mut operators, mut paged) = (vec![plan], BTreeMap::new());
+    while let Some(operator) = operators.pop() {
+        operators.extend(operator.children());
+        for file in operator.downcast_ref().into_iter().flat_map(ScanExec::files) {
+            if file.size_bytes > Checksums::READ_WHOLE_BYTES
+                && resources.reader.lacks_to_open(file).is_some()
+            {
+                paged.insert(&file.key, file.size_bytes);
+                if file.copy.is_some() || paged.values().sum::<u64>() > MOST_WHOLE_BYTES {
+                    return;
+                }
+            }
+        }
+    }
+    paged.into_iter().for_each(|(key, bytes)| resources.bucket.start_reading(key, &(0..bytes)));
 }
 
 /// Whether `file` is read raw, is not at hand, and fits in `room_bytes`, of which it then takes its part.

@@ -16,6 +16,7 @@ use apiary_planner::optimizer::summaries::Report;
 use apiary_planner::optimizer::{
     Planning, Refined, bulk, explain, fusion, interval_join, low_memory,
 };
+use apiary_planner::resources::Resources;
 use apiary_planner::summary::FoldedTables;
 use apiary_planner::summary::packs::Packs;
 use arrow::array::{ArrayRef, AsArray, RecordBatch};
@@ -27,6 +28,7 @@ use futures::Stream;
 use futures::future::OptionFuture;
 use parking_lot::Mutex;
 
+use crate::new_files::fetch_whole_to_spare_a_round;
 use crate::optimised::Optimised;
 use crate::wide_windows::may_lack_memory_late;
 
@@ -225,11 +227,16 @@ impl Query {
 
     /// Opens its files if it is light. It fetches some of their pages too, unless it scans raw rows and may
     /// end early or go to the swarm.
-    pub(crate) async fn fetch_ahead(self) -> Result<()> {
+    pub(crate) async fn fetch_ahead(self, resources: &Resources) -> Result<()> {
         let Some(plan) = self.physical.into_inner() else { return Ok(()) };
-        let opening = self.planning.open_ahead(&plan);
         let has_limit = |node: &LogicalPlan| Ok(node.fetch()?.is_some());
-        if self.summaries.beat_a_swarm() || self.is_light && !self.logical.exists(has_limit)? {
+        let wants_pages =
+            self.summaries.beat_a_swarm() || self.is_light && !self.logical.exists(has_limit)?;
+        if wants_pages {
+            fetch_whole_to_spare_a_round(resources, &plan);
+        }
+        let opening = self.planning.open_ahead(&plan);
+        if wants_pages {
             let (plan, context) =
                 (fusion::with_filters_folded(plan)?, self.planning.state.task_ctx());
             apiary_exec::scan::fetch_ahead(&plan, &context, opening.is_some()).await?;

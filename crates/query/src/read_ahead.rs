@@ -219,14 +219,15 @@ impl Call for ReadAhead {
         });
         let env = resources.bucket.env().clone();
         let planning = Planning { state, env, packs, facts: Arc::default(), keeper };
-        let (packs, tables) = (Arc::clone(&resources.packs), session.tables.by_name()?);
+        let (resources, tables) = (resources.clone(), session.tables.by_name()?);
         let open_files = async move {
             let optimised = match early {
                 None => Optimised::of_sql(&planning.state, &sql, &tables).await?,
                 early => early,
             };
             let Some(optimised) = optimised else { return Ok(()) };
-            Query::plan(planning, optimised, packs).await?.fetch_ahead().await
+            let query = Query::plan(planning, optimised, Arc::clone(&resources.packs)).await?;
+            query.fetch_ahead(&resources).await
         };
         permit.run(open_files).await
     }

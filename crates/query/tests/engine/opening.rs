@@ -102,6 +102,29 @@ async fn on_a_distant_store_the_small_tables_of_a_query_are_fetched_together_as_
     assert_eq!(tokio::join!(reader.ask(sql), fetched).0.unwrap(), ["1"]);
 }
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn on_a_distant_store_a_file_that_alone_would_take_a_round_for_its_footer_is_fetched_whole() {
+    for (rows, is_whole) in [(50_000, true), (200_000, false)] {
+        let store = store();
+        let (writer, reader) = (Node::start(&store), Node::start(&store));
+        let create =
+            format!("CREATE TABLE t AS SELECT sin(n) AS x FROM range({rows}) AS numbers(n)");
+        writer.ask(&create).await.unwrap();
+        let known = reader.tables.snapshot(&TableName::parse("t").unwrap()).await.unwrap();
+        assert!(known.files().len() == 1 && known.size_bytes() > 256 << 10);
+        make_distant(&reader).await;
+        let mut reads = watch(&reader, |key| key.contains("/_delta_log/"));
+        let first_read = async {
+            while !next(&reader, &mut reads).await.contains("/data/") {}
+            reader.link.heal();
+        };
+        let ask = reader.ask("SELECT count(x) FROM t WHERE x * x < 2");
+        assert_eq!(tokio::join!(ask, first_read).0.unwrap(), [rows.to_string()]);
+        let mut later = std::iter::from_fn(|| reads.try_recv().ok());
+        assert_eq!(later.any(|it| it.contains("/data/")), !is_whole, "{rows} rows");
+    }
+}
+
 /// A table of one large file for 1970, and then of small ones for 2020 that each have a sensor and a late row of its own.
 async fn busy_table(writer: &Node, batches: std::ops::Range<u64>) {
     if batches.start == 0 {
