@@ -262,8 +262,7 @@ impl Bucket {
     }
 
     /// The same bucket, for polls that nearly always find nothing. A slow request is copied only once its
-    /// reply may have been lost, which on a store with a long tail takes a twelfth fewer requests. If connections take long
-    /// to open, the polls keep a few open.
+    /// reply may have been lost, which on a store with a long tail takes a twelfth fewer requests.
     #[must_use]
     pub fn unhurried(&self) -> Bucket {
         Bucket { traffic: Traffic::Unhurried, ..self.clone() }

@@ -36,6 +36,7 @@ const CLOSE_EVERY: Duration = Duration::from_millis(500);
 const KEPT_AT_FIRST: usize = 4;
 /// Polls keep up to this many open, which is enough for the first round of a query.
 const KEPT_BY_POLLS: usize = 8;
+const TURN_AFTER: Duration = Duration::from_secs(5);
 /// How many are opened ahead of a process's first query, and of any.
 const FIRST_AHEAD: usize = 40;
 const MOST_AHEAD: usize = 64;
@@ -73,8 +74,8 @@ pub(crate) enum Choice {
     NotTheLast,
     /// It opens none, and waits behind all other requests.
     OnlyIfSpare,
-    /// The one that the store would close first.
-    LongestIdle,
+    /// The best, unless another would soon be closed for lack of use.
+    InTurn,
 }
 
 #[derive(Debug)]
@@ -219,7 +220,7 @@ impl Pool {
             state.idle.retain(|it| !it.socket.is_closed());
             let can_wait = state.idle.len() <= KEPT_BY_POLLS && state.opening > state.waiting.len();
             let idle = match need.choice {
-                Choice::LongestIdle => self.take_for_poll(state),
+                Choice::InTurn if let Some(due) = self.take_in_turn(state) => Some(due),
                 Choice::NotTheLast if can_wait => None,
                 _ => state.take_idle(need.reply_bytes),
             };
@@ -239,16 +240,17 @@ impl Pool {
         turn.await.expect("the pool answers all who wait, and outlives them")
     }
 
-    /// The longest idle. If its turn has come well before it would have been closed, the polls can keep one more open.
-    fn take_for_poll(self: &Arc<Self>, state: &mut State) -> Option<Connection> {
+    /// The longest idle, if it is due for its turn. One more is opened if the turns come often enough to keep that open too.
+    fn take_in_turn(self: &Arc<Self>, state: &mut State) -> Option<Connection> {
         let (oldest, _) = state.idle.iter().enumerate().min_by_key(|(_, it)| it.idle_since)?;
-        let most = state.share.unwrap_or(KEPT_AT_FIRST).min(KEPT_BY_POLLS);
-        if state.idle.len() + state.in_use + state.opening < most
-            && self.env.since(state.idle[oldest].idle_since) < KEPT_FOR * 3 / 4
+        let idle_for = self.env.since(state.idle[oldest].idle_since);
+        let open = state.idle.len() + state.in_use + state.opening;
+        if open < state.share.unwrap_or(KEPT_AT_FIRST).min(KEPT_BY_POLLS)
+            && idle_for + idle_for / (open as u32) < KEPT_FOR - CLOSE_EVERY
         {
             self.open(state);
         }
-        Some(state.idle.swap_remove(oldest))
+        (idle_for >= TURN_AFTER).then(|| state.idle.swap_remove(oldest))
     }
 
     fn lend(self: &Arc<Self>, state: &mut State, connection: Connection) -> Line {

@@ -215,10 +215,11 @@ impl Bucket {
             })
         };
         let least_wait = || shared.least_wait_for_a_copy().max(patience);
+        let is_like_a_poll = verb == Verb::Get && body_bytes as u64 <= FIRST_WINDOW_BYTES;
         let connect = |is_early| {
             let choice = match self.traffic {
                 _ if is_early => Choice::OnlyIfSpare,
-                Traffic::Unhurried => Choice::LongestIdle,
+                Traffic::Ordinary | Traffic::Unhurried if is_like_a_poll => Choice::InTurn,
                 Traffic::Soon => Choice::NotTheLast,
                 _ => Choice::Best,
             };

@@ -202,13 +202,20 @@ async fn a_read_that_is_spread_over_connections_gives_what_one_request_does() {
 async fn polls_keep_enough_connections_open_for_a_first_round_and_witnesses_leave_those_alone() {
     let time = Duration::from_millis(100);
     let board = Board::on(Profile { median: time, p99: time, ..Profile::rural_tls() }).await;
-    board.poll_for(IDLE * 4).await;
-    let (env, node) = (board.store.env(), &board.node.0);
+    let (env, (node, link)) = (board.store.env(), &board.node);
+    for (pause_ms, most_opened) in [(10_000, 4), (2_400, 8)] {
+        let before = link.connections_opened();
+        for _ in 0..100 {
+            env.sleep(Duration::from_millis(pause_ms)).await;
+            node.get("board").await.unwrap();
+        }
+        assert!(link.connections_opened() - before <= most_opened, "every {pause_ms} ms");
+    }
     node.expect_reads();
     let first_round = async {
         let began = env.now();
         env.sleep(time / 100).await;
-        read(&node.urgent(), &[Whole(6, 1)]).await;
+        read(&node.urgent(), &[Whole(5, 1)]).await;
         env.since(began)
     };
     let ((), took) = join(read(&node.soon(), &[Whole(12, 1)]), first_round).await;

@@ -16,7 +16,6 @@ use apiary_planner::optimizer::summaries::Report;
 use apiary_planner::optimizer::{
     Planning, Refined, bulk, explain, fusion, interval_join, low_memory,
 };
-use apiary_planner::resources::Resources;
 use apiary_planner::summary::FoldedTables;
 use apiary_planner::summary::packs::Packs;
 use arrow::array::{ArrayRef, AsArray, RecordBatch};
@@ -28,7 +27,6 @@ use futures::Stream;
 use futures::future::OptionFuture;
 use parking_lot::Mutex;
 
-use crate::new_files::fetch_whole_to_spare_a_round;
 use crate::optimised::Optimised;
 use crate::wide_windows::may_lack_memory_late;
 
@@ -226,14 +224,17 @@ impl Query {
     }
 
     /// Opens its files if it is light. It fetches some of their pages too, unless it scans raw rows and may
-    /// end early or go to the swarm.
-    pub(crate) async fn fetch_ahead(self, resources: &Resources) -> Result<()> {
+    /// end early or go to the swarm. Before it does, `fetch_whole` may ask for some files in one piece.
+    pub(crate) async fn fetch_ahead(
+        self,
+        fetch_whole: impl FnOnce(&Arc<dyn ExecutionPlan>),
+    ) -> Result<()> {
         let Some(plan) = self.physical.into_inner() else { return Ok(()) };
         let has_limit = |node: &LogicalPlan| Ok(node.fetch()?.is_some());
         let wants_pages =
             self.summaries.beat_a_swarm() || self.is_light && !self.logical.exists(has_limit)?;
         if wants_pages {
-            fetch_whole_to_spare_a_round(resources, &plan);
+            fetch_whole(&plan);
         }
         let opening = self.planning.open_ahead(&plan);
         if wants_pages {

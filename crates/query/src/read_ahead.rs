@@ -22,7 +22,7 @@ use futures::future::{OptionFuture, try_join_all};
 use serde::{Deserialize, Serialize};
 
 use crate::early::{Begun, Early, OpenSmallTables, is_small};
-use crate::new_files::{FetchNewFiles, has_time_to_spare};
+use crate::new_files::{FetchNewFiles, fetch_whole_to_spare_a_round, has_time_to_spare};
 use crate::optimised::Optimised;
 use crate::plan::{ExpectReads, RefreshPacks};
 use crate::query::Query;
@@ -227,7 +227,7 @@ impl Call for ReadAhead {
             };
             let Some(optimised) = optimised else { return Ok(()) };
             let query = Query::plan(planning, optimised, Arc::clone(&resources.packs)).await?;
-            query.fetch_ahead(&resources).await
+            query.fetch_ahead(|plan| fetch_whole_to_spare_a_round(&resources, plan)).await
         };
         permit.run(open_files).await
     }

@@ -19,6 +19,8 @@ use super::{Manifest, Member, Pack};
 /// A rest is this many times as long as the work before it.
 const REST_PER_WORK: u32 = 4;
 const REST_AFTER_FAILURE: Duration = Duration::from_secs(60);
+/// An open pack that is read whole takes little of the uplink, however long a busy board was over it, and look-ups miss it meanwhile.
+const SHORT_REST: Duration = Duration::from_secs(1);
 
 /// When a node may go on with each kind of work that can wait.
 #[derive(Debug)]
@@ -38,15 +40,19 @@ impl<W: Ord> Rests<W> {
         until.get(work).map(|&until| until - now)
     }
 
-    /// Begins the rest from `work` that `began` then, and says how long it is.
-    pub(super) fn begin(
+    /// Begins the rest from `work` that `began` then and has `made` a pack or failed, and says how long it is.
+    pub(super) fn begin<M>(
         &self,
         env: &Env,
         (work, began): (W, Moment),
-        has_failed: bool,
+        made: Option<&Pack<M>>,
     ) -> Duration {
-        let least = if has_failed { REST_AFTER_FAILURE } else { Duration::ZERO };
-        let rest = least.max(env.since(began) * REST_PER_WORK);
+        let usual = env.since(began) * REST_PER_WORK;
+        let rest = match made {
+            None => usual.max(REST_AFTER_FAILURE),
+            Some(pack) if pack.is_open() && pack.tail_bytes == [0] => usual.min(SHORT_REST),
+            Some(_) => usual,
+        };
         self.0.lock().insert(work, env.now() + rest);
         rest
     }
@@ -81,7 +87,7 @@ impl Renewer {
             // It still holds, so a node whose index is old may yet read it.
             sweeper.spare(&old.stem, USABLE_FOR);
         }
-        Some(self.rests.begin(env, (table.clone(), began), new.is_none()))
+        Some(self.rests.begin(env, (table.clone(), began), new.as_ref()))
     }
 }
 

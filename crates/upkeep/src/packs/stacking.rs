@@ -195,7 +195,7 @@ impl<K: Maker> Stacking<'_, K> {
             return None;
         }
         let pack = self.workshop.pack_or_warn(snapshot, &sources(members, kind), kind).await;
-        let rest = self.rests.begin(env, (work, began), pack.is_none());
+        let rest = self.rests.begin(env, (work, began), pack.as_ref());
         match pack {
             Some(_) => progress.has_made = true,
             None => progress.wait_for(rest),

@@ -128,6 +128,18 @@ async fn a_new_file_is_soon_in_a_pack_that_is_made_from_the_last_and_the_index_s
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_small_pack_that_was_slow_to_make_does_not_hold_up_the_next() {
+    let (store, node, _upkeep) = tended().await;
+    node.link.hold_back(|_, key| key.starts_with("packs/") && key.ends_with(".parquet"));
+    node.write(&rows(101..102)).await;
+    sleep(seconds(8)).await;
+    node.link.heal();
+    node.write(&rows(102..103)).await;
+    sleep(seconds(5)).await;
+    assert_eq!(files_of_tops(&*on_a_new_node(&store, &node).await), [13]);
+}
+
+#[tokio::test(start_paused = true)]
 async fn look_ups_keep_their_one_pack_while_plain_ones_are_made_and_cease_to_hold() {
     let (store, node, _upkeep) = tended().await;
     let reader = Packs::new(store.connect().0, Pace::default());
