@@ -224,12 +224,20 @@ impl Query {
     }
 
     /// Opens its files if it is light. It fetches some of their pages too, unless it scans raw rows and may
-    /// end early or go to the swarm.
-    pub(crate) async fn fetch_ahead(self) -> Result<()> {
+    /// end early or go to the swarm. Before it does, `fetch_whole` may ask for some files in one piece.
+    pub(crate) async fn fetch_ahead(
+        self,
+        fetch_whole: impl FnOnce(&Arc<dyn ExecutionPlan>),
+    ) -> Result<()> {
         let Some(plan) = self.physical.into_inner() else { return Ok(()) };
-        let opening = self.planning.open_ahead(&plan);
         let has_limit = |node: &LogicalPlan| Ok(node.fetch()?.is_some());
-        if self.summaries.beat_a_swarm() || self.is_light && !self.logical.exists(has_limit)? {
+        let wants_pages =
+            self.summaries.beat_a_swarm() || self.is_light && !self.logical.exists(has_limit)?;
+        if wants_pages {
+            fetch_whole(&plan);
+        }
+        let opening = self.planning.open_ahead(&plan);
+        if wants_pages {
             let (plan, context) =
                 (fusion::with_filters_folded(plan)?, self.planning.state.task_ctx());
             apiary_exec::scan::fetch_ahead(&plan, &context, opening.is_some()).await?;

@@ -22,7 +22,7 @@ use futures::future::{OptionFuture, try_join_all};
 use serde::{Deserialize, Serialize};
 
 use crate::early::{Begun, Early, OpenSmallTables, is_small};
-use crate::new_files::{FetchNewFiles, has_time_to_spare};
+use crate::new_files::{FetchNewFiles, fetch_whole_to_spare_a_round, has_time_to_spare};
 use crate::optimised::Optimised;
 use crate::plan::{ExpectReads, RefreshPacks};
 use crate::query::Query;
@@ -219,14 +219,15 @@ impl Call for ReadAhead {
         });
         let env = resources.bucket.env().clone();
         let planning = Planning { state, env, packs, facts: Arc::default(), keeper };
-        let (packs, tables) = (Arc::clone(&resources.packs), session.tables.by_name()?);
+        let (resources, tables) = (resources.clone(), session.tables.by_name()?);
         let open_files = async move {
             let optimised = match early {
                 None => Optimised::of_sql(&planning.state, &sql, &tables).await?,
                 early => early,
             };
             let Some(optimised) = optimised else { return Ok(()) };
-            Query::plan(planning, optimised, packs).await?.fetch_ahead().await
+            let query = Query::plan(planning, optimised, Arc::clone(&resources.packs)).await?;
+            query.fetch_ahead(|plan| fetch_whole_to_spare_a_round(&resources, plan)).await
         };
         permit.run(open_files).await
     }
