@@ -10,6 +10,8 @@ use super::homes::Unit;
 
 /// A chain must spare the busiest node one part in this many of its time.
 const LEAST_GAIN_ONE_IN: u64 = 16;
+/// A few nodes may have tiles that only eased ones share. The fewer are as busy, the likelier that all of them are quick.
+const MOST_PAST_HELP: usize = 8;
 
 /// For each of `units`, `choices` has the nodes that could read it, of which the first does. `loads` are the rows
 /// of each node, and `time` is how long a node takes for so many.
@@ -23,7 +25,7 @@ pub(super) fn relieve(
     for (unit, choice) in choices.iter().enumerate() {
         choice.iter().take(1).for_each(|&node| own[node].push(unit));
     }
-    let mut is_past_help = vec![false; loads.len()];
+    let (mut is_past_help, mut sound_past_help) = (vec![false; loads.len()], 0);
     for _ in 0..units.len() {
         let others = (0..loads.len()).filter(|&it| !is_past_help[it]);
         let Some(busiest) = others.max_by_key(|&it| time(it, loads[it])) else { return };
@@ -49,8 +51,9 @@ pub(super) fn relieve(
             }
         }
         let Some(mut to) = end else {
-            // The time of a slow node is a cautious guess, so the scan may yet wait for the next.
-            if peak == loads[busiest] {
+            // The time of a slow node is only a cautious guess.
+            sound_past_help += usize::from(peak == loads[busiest]);
+            if sound_past_help > MOST_PAST_HELP {
                 return;
             }
             is_past_help[busiest] = true;

@@ -195,7 +195,8 @@ mod tests {
                 assert_eq!(reader.unwrap().is_eased, must, "{days} days");
             }
             let sound = loads(&readers).into_iter().filter(|(home, _)| !home.is_eased);
-            assert!(sound.filter(|(_, tiles)| *tiles > most).count() < 4, "{days} days");
+            let fuller = sound.filter(|(_, tiles)| *tiles > most).count();
+            assert!(fuller < homes.len() / 100, "{fuller} in {days} days");
         }
     }
 

@@ -10,12 +10,17 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use super::board::Board;
+use super::participant_set::SMALLEST;
 use super::view::View;
 use super::{AttemptState, Input, Kind, TaskId};
 use crate::NodeId;
 
 /// A task lags if it takes this many times the usual time of its stage, and a margin. Less than that may be chance.
 const SLOW_FACTOR: f64 = 2.5;
+/// Among hundreds it costs little to ease a sound node, and in short scans a slow one lags by less.
+const SLOW_AMONG_MANY: (f64, Duration) = (2.0, Duration::from_millis(200));
+/// There a task is allowed more if it took more of a processor, but only so much: that may be a slow processor.
+const MOST_FOR_MORE_WORK: f64 = 2.0;
 /// To rest a node may move its share of the data to other caches, so that takes more.
 const REST_FACTOR: u32 = 3;
 const MARGIN: Duration = Duration::from_millis(500);
@@ -23,11 +28,14 @@ const MARGIN: Duration = Duration::from_millis(500);
 /// A node was busy if other work had more than one part in this many of a task's time.
 const BUSY_ONE_IN: u32 = 4;
 
+/// If more than one in so many of hundreds lag, it is the tasks that are uneven, as when few series have the rows.
+const UNEVEN_ONE_IN: usize = 5;
+
 /// What is to be done about a node that has lagged.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub(super) enum Remedy {
-    /// Nothing yet. Of hundreds, a few are slow in each scan by chance, so it takes two scans in turn to be eased.
+    /// Nothing yet. Of hundreds, a few are slow in each scan by chance, so it takes two scans, one after the other, to be eased.
     Watch,
     /// It works, but slowly, and others have its data too. So it is given less.
     Ease,
@@ -50,15 +58,14 @@ pub(super) fn of_job(view: &View, board: &Board) -> BTreeMap<NodeId, Option<Reme
     let relayed = tasks.filter_map(|task| Some(view.state(task).output()?.laggards.clone()));
     let was_crowded = board.was_crowded(Duration::from_millis(job.age_ms(&view.bucket)));
     let mut laggards = Laggards::from_iter((0..job.stages()).flat_map(of_stage));
-    let mut verdicts = BTreeMap::new();
-    if was_crowded {
+    let first = (0..job.stages()).filter(|&stage| job.inputs[stage].is_empty());
+    let owners = first.flat_map(|it| job.tasks(it)).filter_map(|it| job.placement.owner(it));
+    let holders = owners.filter(|it| view.plan.may_be_asked(it.as_u64()));
+    let mut verdicts = BTreeMap::from_iter(holders.map(|it| (it, None)));
+    laggards.extend(relayed.flatten().filter(|_| !was_crowded));
+    if was_crowded || verdicts.len() > SMALLEST && laggards.len() * UNEVEN_ONE_IN > verdicts.len() {
         laggards.retain(|_, remedy| *remedy == Remedy::Rest);
-    } else {
-        laggards.extend(relayed.flatten());
-        let first = (0..job.stages()).filter(|&stage| job.inputs[stage].is_empty());
-        let owners = first.flat_map(|it| job.tasks(it)).filter_map(|it| job.placement.owner(it));
-        verdicts
-            .extend(owners.filter(|it| view.plan.may_be_asked(it.as_u64())).map(|it| (it, None)));
+        verdicts.clear();
     }
     verdicts.extend(laggards.into_iter().map(|(node, remedy)| (node, Some(remedy))));
     verdicts
@@ -92,6 +99,16 @@ fn among(view: &View, stage: usize, range: Range<usize>) -> Laggards {
         *was_cold && state.winner() == Some(*owner)
             || output.for_others() > output.took() / BUSY_ONE_IN
     });
+    let mut cpu_ms = Vec::from_iter(done.iter().map(|(_, output, ..)| output.usage.cpu_ms));
+    cpu_ms.sort_unstable();
+    let usual_cpu_ms = cpu_ms.get(cpu_ms.len() / 2).map_or(1, |&it| it.max(1));
+    let slow_time = |cpu_ms: u64| match job.placement.nodes() > SMALLEST {
+        true => {
+            let work = (cpu_ms as f64 / usual_cpu_ms as f64).clamp(1.0, MOST_FOR_MORE_WORK);
+            (usual.mul_f64(SLOW_AMONG_MANY.0) + SLOW_AMONG_MANY.1).mul_f64(work)
+        }
+        false => usual.mul_f64(SLOW_FACTOR) + MARGIN,
+    };
     let claimants = done.iter().flat_map(|(.., state)| &state.attempts).map(|it| it.name());
     let claimants: BTreeSet<_> = claimants.collect();
     let mut balances: BTreeMap<NodeId, (i64, Remedy)> = BTreeMap::new();
@@ -101,7 +118,7 @@ fn among(view: &View, stage: usize, range: Range<usize>) -> Laggards {
         let (lagged, remedy) = match own_attempt.map(|attempt| attempt.state) {
             Some(AttemptState::Running) if is_shared => (true, Remedy::Ease),
             Some(AttemptState::Won) if is_shared => {
-                let slow = usual.mul_f64(SLOW_FACTOR) + MARGIN;
+                let slow = slow_time(output.usage.cpu_ms);
                 (!output.waited_for_link() && output.took() > slow, Remedy::Ease)
             }
             _ if state.winner() == Some(owner) => {

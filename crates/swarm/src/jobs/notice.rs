@@ -44,8 +44,9 @@ impl Jobs {
 }
 
 impl Notice {
-    /// Says that the job is likely to be submitted in a moment, for so many `nodes`. Few would hear of it soon enough anyway.
-    pub fn give(&mut self, nodes: usize) {
+    /// Says that the job is likely to be submitted in a moment, for so many `nodes`. Returns whether they are
+    /// told: a few would hear of it soon enough anyway.
+    pub fn give(&mut self, nodes: usize) -> bool {
         let worker = self.jobs.worker.clone();
         if nodes > participant_set::SMALLEST && !worker.board.is_behind() {
             let on_call = ParticipantSet::on_call(&worker.member.roster(), worker.member.build());
@@ -53,6 +54,7 @@ impl Notice {
             let edit = Edit::Post(self.key(), on_call);
             self.jobs.worker.detach(async move { worker.board.edit(edit).await });
         }
+        self.given_to.is_some()
     }
 
     /// Hands the job to the swarm.

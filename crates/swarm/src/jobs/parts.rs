@@ -32,7 +32,7 @@ use super::{Assignment, Fault, TaskId};
 use crate::NodeId;
 
 /// Parts take no task permit: two stand-bys that held all of theirs would wait for each other.
-const PARTS_AT_ONCE: usize = 4;
+pub(super) const PARTS_AT_ONCE: usize = 4;
 
 /// One of the pieces into which a [plan](super::Plan::parts) cuts a task.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -99,7 +99,8 @@ pub(super) async fn run(
                 Some(patience) => view.bucket.env().sleep(patience).await,
                 None => until_worth_fetching(view, name, deal, part.number).await,
             }
-            let _turn = fetching.acquire().await;
+            let _turn =
+                if patience.is_some() { &view.hasty_parts } else { fetching }.acquire().await;
             if patience.is_some()
                 && part.node.is_some()
                 && let Some(result) = read(view, task, part.number).await
@@ -128,15 +129,17 @@ fn is_cheap(view: &View, task: TaskId, parts: u32) -> bool {
 /// If the part of this `number` is small and only its holder has been asked, when to fetch it at full speed. A slow holder is
 /// asked by every late task near it, and would take as long as those themselves.
 fn patience_if_small(view: &View, deal: &Deal, number: usize) -> Option<Duration> {
-    let (small, usual, if_eased) = TIMINGS.small_part;
-    let is_small = time_to_fetch(view, deal.task, false) / deal.holders.len() as u32 <= small;
+    let ((small, times), parts) = (TIMINGS.small_part, deal.holders.len() as u32);
+    let is_small = time_to_fetch(view, deal.task, false) / parts <= small;
     if !is_small || deal.beside.contains_key(&number) || deal.instead.contains_key(&number) {
         return None;
     }
-    let for_holder = |holder| {
-        view.bucket.round_trip() * 3 + if view.plan.is_eased(holder) { if_eased } else { usual }
+    let Some(holder) = deal.holders[number] else { return Some(Duration::ZERO) };
+    let share = match view.plan.is_eased(holder) {
+        true => Duration::ZERO,
+        false => Duration::from_millis(deal.usual_ms?.max(deal.waited_ms / 2)) / parts,
     };
-    Some(deal.holders[number].map_or(Duration::ZERO, for_holder))
+    Some(view.bucket.round_trip() * 3 + share * times)
 }
 
 /// Leaves the part of this `number` to the nodes that `deal` names, and to the others who are running its task.

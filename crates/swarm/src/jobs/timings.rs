@@ -46,9 +46,9 @@ pub(super) struct Timings {
     pub(super) poll_part_every: (Duration, Duration),
     /// About how long it takes to ask for a part and get it.
     pub(super) time_to_ask: Duration,
-    /// A part that can be fetched in this long is small. It is left to its holder for the second time, or if that is
-    /// known to be slow the third, and three round trips.
-    pub(super) small_part: (Duration, Duration, Duration),
+    /// A part that can be fetched in this long is small. It is left to a sound holder for so many times its share of
+    /// the usual time of a task, or of half the time that its own has had.
+    pub(super) small_part: (Duration, u32),
     /// What can be fetched in this long costs the link too little to wait for those who have it.
     pub(super) cheap_fetch: Duration,
 }
@@ -77,7 +77,7 @@ pub(super) const TIMINGS: Timings = Timings {
     time_per_deputy: Duration::from_millis(250),
     poll_part_every: (Duration::from_millis(150), Duration::from_secs(1)),
     time_to_ask: Duration::from_secs(2),
-    small_part: (Duration::from_secs(1), Duration::from_millis(600), Duration::ZERO),
+    small_part: (Duration::from_secs(1), 3),
     cheap_fetch: Duration::from_millis(500),
 };
 

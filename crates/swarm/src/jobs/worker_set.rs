@@ -39,6 +39,8 @@ const LONGEST_REST_SECONDS: u32 = 960;
 /// Each node has a time of its own in this range, so that few are on trial at once.
 const FIRST_EASE_SECONDS: Range<u32> = 120..240;
 const LONGEST_EASE_SECONDS: u32 = 3_600;
+/// A slow board lags in only one scan of three, so a node is watched until it has done well in so many.
+const GOOD_SCANS_TO_CLEAR: u8 = 4;
 
 /// About one node in this many can be resting. If more lag, the fault is not theirs.
 const NODES_PER_REST: usize = 4;
@@ -52,12 +54,16 @@ struct Rest {
     build: Build,
     #[serde(default)]
     remedy: Remedy,
+    /// The scans in which it has done well since, if it is watched.
+    #[serde(default)]
+    good_scans: u8,
 }
 
 /// What a job's verdict on a node does to its entry.
 #[derive(Debug, PartialEq, Eq)]
 enum Ruling {
     Stands,
+    Improves,
     Cleared,
     Begins(Remedy, u32),
 }
@@ -81,17 +87,21 @@ impl Rest {
             };
         };
         // Another job that ran at the same time has seen to it.
-        let is_known = submitted < earlier.began || earlier.reaches(submitted, 1);
+        let is_known =
+            submitted < earlier.began || earlier.remedy != Watch && earlier.reaches(submitted, 1);
         let longer = |times, longest| earlier.seconds.saturating_mul(times).min(longest);
         match (earlier.remedy, verdict) {
             (Watch | Ease, Some(Rest)) => Ruling::Begins(Rest, SHORTEST_REST_SECONDS),
-            (Watch, None) => Ruling::Cleared,
+            (Watch, None) if earlier.good_scans >= GOOD_SCANS_TO_CLEAR - 1 => Ruling::Cleared,
+            (Watch, None) => Ruling::Improves,
             _ if is_known => Ruling::Stands,
             (Rest, None) => Ruling::Stands,
-            (Ease, None) => Ruling::Begins(Watch, 0),
+            (Ease, None) => Ruling::Begins(Watch, earlier.seconds),
             (Rest, Some(Rest)) => Ruling::Begins(Rest, longer(2, LONGEST_REST_SECONDS)),
-            (Ease, Some(_)) => Ruling::Begins(Ease, longer(4, LONGEST_EASE_SECONDS)),
-            (Watch | Rest, Some(_)) => Ruling::Begins(Ease, first_ease),
+            (Watch | Ease, Some(_)) => {
+                Ruling::Begins(Ease, longer(4, LONGEST_EASE_SECONDS).max(first_ease))
+            }
+            (Rest, Some(_)) => Ruling::Begins(Ease, first_ease),
         }
     }
 
@@ -209,12 +219,14 @@ impl WorkerSet {
             let earlier = rests.get(&node).filter(|rest| rest.build == job.build).copied();
             match Rest::next(earlier, verdict, job.submitted, node) {
                 Ruling::Stands => {}
+                Ruling::Improves => drop(rests.entry(node).and_modify(|it| it.good_scans += 1)),
                 Ruling::Cleared => drop(rests.remove(&node)),
                 Ruling::Begins(remedy, seconds) => {
                     if remedy != Remedy::Watch {
                         tracing::info!(%node, seconds, ?remedy, "a node held up a job");
                     }
-                    rests.insert(node, Rest { began: now, seconds, build: job.build, remedy });
+                    let (began, build) = (now, job.build);
+                    rests.insert(node, Rest { began, seconds, build, remedy, good_scans: 0 });
                 }
             }
         }
@@ -242,4 +254,34 @@ pub(super) async fn name_in(view: &View, member: &Member) -> NodeId {
     let ids = || roster.nodes().iter().filter(|node| node.disk == Some(disk)).map(|node| node.id);
     let placed = ids().find(|&id| placement.names(id));
     placed.or_else(|| ids().find(|id| view.plan.may_be_asked(id.as_u64()))).unwrap_or(this_node)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::Remedy::{Ease, Watch};
+    use super::*;
+
+    /// After the verdict of a job that was submitted so many seconds after the entry began.
+    fn next(entry: (Remedy, u32, u8), after_seconds: i64, verdict: Option<Remedy>) -> Ruling {
+        let ((remedy, seconds, good_scans), began) = (entry, DateTime::UNIX_EPOCH);
+        let earlier = Rest { began, seconds, build: Build::default(), remedy, good_scans };
+        let submitted = began + TimeDelta::seconds(after_seconds);
+        Rest::next(Some(earlier), verdict, submitted, NodeId::from_u64(0))
+    }
+
+    #[test]
+    fn a_node_is_eased_if_it_lags_in_a_later_scan_before_four_have_gone_well() {
+        assert_eq!(next((Watch, 0, 0), -1, Some(Ease)), Ruling::Stands);
+        assert_eq!(next((Watch, 0, 3), 9_000, Some(Ease)), Ruling::Begins(Ease, 120));
+        assert_eq!(next((Watch, 0, 2), 5, None), Ruling::Improves);
+        assert_eq!(next((Watch, 0, 3), 5, None), Ruling::Cleared);
+    }
+
+    #[test]
+    fn a_node_that_lags_on_trial_or_soon_after_is_eased_for_longer() {
+        assert_eq!(next((Ease, 120, 0), 119, Some(Ease)), Ruling::Stands);
+        assert_eq!(next((Ease, 120, 0), 121, Some(Ease)), Ruling::Begins(Ease, 480));
+        assert_eq!(next((Ease, 120, 0), 121, None), Ruling::Begins(Watch, 120));
+        assert_eq!(next((Watch, 120, 1), 5, Some(Ease)), Ruling::Begins(Ease, 480));
+    }
 }

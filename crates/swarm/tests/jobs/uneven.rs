@@ -45,6 +45,8 @@ struct Tile {
     /// The boards that have it on their cards.
     holders: Option<[usize; 2]>,
     time: Duration,
+    /// It takes so many times what the plan expects.
+    surprise: u32,
 }
 
 /// One scan's plan, and what has become of it.
@@ -171,7 +173,7 @@ impl Scan {
                 bucket.get_range("data", 0..bytes).await?;
                 self.activity.lock().transferred_bytes += bytes;
             }
-            board.compute(account, tile.time, self.hiccup).await;
+            board.compute(account, tile.time * tile.surprise, self.hiccup).await;
             self.activity.lock().read_bytes += bytes;
             sum += tile.number;
         }
@@ -282,7 +284,12 @@ impl Farm {
                 std::iter::repeat_with(|| draw(boards)).find(|it| it % sheds != first % sheds);
             let holders = (number < boards * TILES_PER_BOARD).then(|| [first, second.unwrap()]);
             let percent = holders.map_or(20, |_| 60 + draw(81) as u32);
-            Tile { number: number as u64 + 1, holders, time: TILE_TIME * percent / 100 }
+            Tile {
+                number: number as u64 + 1,
+                holders,
+                time: TILE_TIME * percent / 100,
+                surprise: 1,
+            }
         };
         let tiles = (0..boards * TILES_PER_BOARD + boards / 4).map(tile).collect();
         let slowness = (0..boards).map(|_| Arc::new((80 + draw(41) as u32).into())).collect();
@@ -419,7 +426,7 @@ impl Farm {
             times
         };
         let scans = join_all((0..people).map(person)).await.concat();
-        let needed = self.tiles.iter().map(|it| it.time).sum::<Duration>()
+        let needed = self.tiles.iter().map(|it| it.time * it.surprise).sum::<Duration>()
             + TIME_TO_BEGIN * (self.nodes.len() + 2 * RELAYS) as u32;
         let (after, count) = (self.store.usage(), scans.len() as u64);
         let work = self.shared.work.lock().div_duration_f64(needed * count as u32);
@@ -474,6 +481,14 @@ async fn the_last_task_ends_soon_after_most_while_some_boards_are_slow_and_other
     let again = farm.ask("minutes later", 2, 5).await;
     assert!(later.tail().max(again.tail()) < 4.5);
     assert!(farm.shared.deals.lock().last().unwrap().eased.len() < farm.nodes.len() / 8);
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_board_is_eased_because_a_few_tiles_have_most_of_the_work() {
+    let mut farm = Farm::start().await;
+    farm.tiles.iter_mut().step_by(20).for_each(|tile| tile.surprise = 24);
+    farm.ask("a few heavy tiles", 1, 3).await;
+    assert_eq!(farm.shared.deals.lock().last().unwrap().eased.len(), 0);
 }
 
 #[tokio::test(start_paused = true)]

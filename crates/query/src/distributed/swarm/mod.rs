@@ -33,7 +33,7 @@ use arrow::ipc::reader::StreamReader;
 use arrow::ipc::writer::StreamWriter;
 use bytes::Bytes;
 use chrono::{DateTime, Utc};
-use futures::{StreamExt, TryStreamExt};
+use futures::{FutureExt, StreamExt, TryStreamExt};
 use serde::{Deserialize, Serialize};
 use tokio::sync::Semaphore;
 
@@ -258,9 +258,10 @@ impl Swarm {
         let candidate =
             Candidate { query: query.query.clone(), force: self.spreading == Spreading::Always };
         let mut notice = self.jobs.notice(request.query_id.as_deref());
+        let before_posting = before_posting.shared();
         let staged = match self.spreading != Spreading::Never && rewrites.allows(Rewrite::Stages) {
             true => {
-                let notice = (!query.is_explain).then_some(&mut notice);
+                let notice = (!query.is_explain).then(|| (&mut notice, before_posting.clone()));
                 let staged = self.stage(&request.sql, catalog, &candidate, &permit, notice);
                 request.account.time(|profile| &mut profile.plan, staged).await?
             }
@@ -315,14 +316,15 @@ impl Swarm {
         }
     }
 
-    /// The query cut into stages, unless it is better run here. Meanwhile the swarm is given `notice` of it.
+    /// The query cut into stages, unless it is better run here. Meanwhile a large swarm is given `notice` of it, and
+    /// what must come before its posting is begun.
     async fn stage(
         &self,
         sql: &str,
         catalog: &Catalog,
         candidate: &Candidate,
         permit: &Permit,
-        notice: Option<&mut Notice>,
+        notice: Option<(&mut Notice, impl Future)>,
     ) -> Result<Option<StagedPlan>> {
         let homes_of = |worker_set: Vec<Node>| {
             Homes::new(&worker_set, &self.member.roster(), catalog.rows_of_largest())
@@ -337,10 +339,15 @@ impl Swarm {
         // One round trip is little to a query this large, and lets in a node that has just come.
         // The worker set is nearly always as it was, so the plan is made meanwhile.
         let likely = homes_of(self.jobs.last_known_worker_set());
-        if let Some(notice) = notice.filter(|_| worth == Worth::Yes) {
-            notice.give(likely.present.len());
-        }
-        let (worker_set, staged) = tokio::join!(
+        let meanwhile = async {
+            if let Some((notice, before_posting)) = notice.filter(|_| worth == Worth::Yes)
+                && notice.give(likely.present.len())
+            {
+                before_posting.await;
+            }
+        };
+        let ((), worker_set, staged) = tokio::join!(
+            meanwhile,
             self.jobs.worker_set(),
             self.stage_among(likely.clone(), sql, candidate, permit)
         );

@@ -14,11 +14,13 @@ use std::time::Duration;
 use apiary_bucket::{Bucket, Error, Moment, Result, Watched};
 use bytes::Bytes;
 use parking_lot::Mutex;
+use tokio::sync::Semaphore;
 
 pub(super) use self::gathering::Pace;
 use self::gathering::Wait;
 use super::budget::FOR_FIRST_HOLDER;
 use super::job::{Job, Verdict};
+use super::parts::PARTS_AT_ONCE;
 use super::reports::Reports;
 use super::rounds::Rounds;
 use super::scene::{By, Standing};
@@ -39,6 +41,8 @@ pub(super) struct View {
     pub(super) rounds: Rounds,
     /// How many wait for the job at this node just now.
     pub(super) clients: AtomicUsize,
+    /// Places for the parts that this node fetches at full speed. They go before its own task.
+    pub(super) hasty_parts: Semaphore,
     known: Watched<Known>,
     /// Of all who wait for the same tasks at the same pace, one polls and the rest queue here.
     pollers: Mutex<BTreeMap<Wait, Arc<tokio::sync::Mutex<()>>>>,
@@ -66,7 +70,9 @@ struct Known {
 impl View {
     pub(super) fn new(job: Job, plan: Arc<dyn Plan>, bucket: Bucket) -> View {
         let (reports, rounds, clients, known, pollers) = Default::default();
-        let view = View { job, plan, bucket, reports, rounds, clients, known, pollers };
+        let hasty_parts = Semaphore::new(PARTS_AT_ONCE);
+        let view =
+            View { job, plan, bucket, reports, rounds, clients, hasty_parts, known, pollers };
         view.known.change(|known| view.deduce(known));
         view
     }
