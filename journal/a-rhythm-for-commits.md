@@ -26,7 +26,6 @@ Computing takes no time there, so it says nothing of slow boards.
 | A write's reads are sent twice once it has waited 1 s | the largest gain: see below |
 | A version's PUTs are copied after the median time, if eight requests wait | 0.05 s at the p99, for $25 to $40 |
 | Upkeep tasks share the owner's reading | not measured apart |
-| In a large swarm, a neighbour is looked at only when its heartbeat is due | $25 among 700 |
 
 The acknowledgement is as it was: a writer reads every version from its hint to its result, and then the floor.
 
@@ -66,6 +65,7 @@ A near store is treated as before: 0.62 s before and 0.61 after, with 40 gateway
 
 ## Not done
 
+- `de8d9b74` looked at a neighbour only when its heartbeat was due, which saved $25 among 700. It was taken back, since a large swarm promises to bury a busy node within a minute.
 - Idle boards still beat every 175 s, for $55. At 300 s they would save $23, and a board that died idle would be dealt tasks for five minutes.
 - Each board still reads the catalog every 30 s, for $27. Reading it less often would delay a new alert by minutes.
 - The p99 of 300 nodes that write as fast as they are answered, near the store, was not looked into. It needs 32 free cores.

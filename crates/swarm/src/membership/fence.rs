@@ -65,8 +65,8 @@ pub(crate) trait Watcher: Sync {
     /// Is told whether the node looks late.
     fn note_overdue(&self, _is_overdue: bool) {}
 
-    /// Whether to look before a beat is due, in case the node has since taken up work and died at it.
-    fn looks_between_beats(&self) -> bool {
+    /// Whether the node may be given work at any time, and so beat sooner than it said.
+    fn expects_work(&self) -> bool {
         true
     }
 }
@@ -346,7 +346,7 @@ impl Fencer {
                     let (late, soon) =
                         (expected + margin.max(self.bucket.slow_poll()), env.now() + longest_sleep);
                     longest_sleep = usual_sleep;
-                    if soon < late && watcher.looks_between_beats() { soon } else { late }
+                    if soon < late && watcher.expects_work() { soon } else { late }
                 }
                 false => fence_at.min(env.now() + pause.max(self.bucket.slow_poll())),
             };

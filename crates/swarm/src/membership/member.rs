@@ -509,9 +509,7 @@ impl Watcher for Neighbour<'_> {
         });
     }
 
-    /// In a large swarm nobody waits for a neighbour's verdict. Whoever waits on a node's work watches it too.
-    fn looks_between_beats(&self) -> bool {
-        let roster = self.of.roster.cached();
-        pace::is_small_swarm(roster.alive().count()) && !roster.is_off_call(self.id)
+    fn expects_work(&self) -> bool {
+        !self.of.roster.cached().is_off_call(self.id)
     }
 }
