@@ -61,6 +61,7 @@ We first meant to tell the committer the time by `store_time`. Nodes may differ 
 | 40 gateways | $439 | $322 | 1.54 to 1.46 |
 | 300 writers | $1,216 | $1,038 | 1.62 to 1.35 |
 
+Those two were counted with the saving on leases that was [taken back](#not-done). Without it, add $25 and $8.
 A near store is treated as before: 0.62 s before and 0.61 after, with 40 gateways.
 
 ## Not done

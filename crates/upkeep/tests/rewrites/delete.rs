@@ -151,7 +151,8 @@ async fn delete_slowly(node: &Node) -> Result<Ack> {
             sleep(seconds(1)).await;
             snapshot = node.snapshot().await;
         }
-        sleep(seconds(200)).await;
+        // That file may wait 85 s for its merge, which then gives way for 120.
+        sleep(seconds(220)).await;
         Ok::<_, Error>((snapshot, Arc::new(WhereId(|id| id % 5 == 0)) as Arc<dyn Condition>))
     };
     node.tables.delete_as_planned(plan().await?, plan, None, 1 << 20).await
