@@ -119,12 +119,14 @@ impl<'a> Meanwhile<'a> {
             if self.tables.member().bucket().is_near() || !self.is_worth_planning() {
                 return None;
             }
-            let snapshots = match begun.as_ref().and_then(|it| self.good_enough_for(it)) {
+            let last_seen = begun.as_ref().and_then(|it| self.good_enough_for(it));
+            // Open packs that were read long ago are left out, and a look-up would then fetch the latest rows of every other pack.
+            if last_seen.is_none() || !begun.as_ref().is_some_and(|it| self.is_of_the_past(it)) {
+                packs_are_fresh.await.then_some(())?;
+            }
+            let snapshots = match last_seen {
                 Some(snapshots) => snapshots,
-                None => {
-                    packs_are_fresh.await.then_some(())?;
-                    self.until_recent().await.ok()?.into_iter().map(|it| it.0).collect()
-                }
+                None => self.until_recent().await.ok()?.into_iter().map(|it| it.0).collect(),
             };
             has_no_job.clone().await.then_some(())?;
             let build =
@@ -138,6 +140,12 @@ impl<'a> Meanwhile<'a> {
             client.call(OpenSmallTables(early)).await.ok()
         };
         drop(tokio::join!(biased; small_tables, new_files, plan));
+    }
+
+    /// Whether `query` wants only settled rows of the tables that may have packs.
+    fn is_of_the_past(&self, query: &Begun) -> bool {
+        let mut large = self.last_seen.iter().filter(|(_, it)| !is_small(&it.snapshot));
+        large.all(|(name, _)| query.wants_the_past_of.contains(name))
     }
 
     /// The states that the node last saw, if later ones are likely to have the same files and packs for the query.

@@ -2,8 +2,9 @@
 
 use apiary_bucket::{Bucket, Moment};
 use apiary_swarm::Member;
-use apiary_swarm::jobs::{Activity, Fault, Jobs, Kind, Spec, Stage};
+use apiary_swarm::jobs::{Activity, Fault, Handle, Jobs, Kind, Spec, Stage};
 use apiary_table::{Error, ErrorKind, Result};
+use bytes::Bytes;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -46,6 +47,22 @@ impl Crew {
         plan: &impl Serialize,
         tasks: usize,
     ) -> Result<Vec<T>> {
+        let job = self.post(statement, plan, tasks).await?;
+        let results = job.wait().await.map_err(Error::internal)?.into_values().flatten();
+        results.map(|result| serde_json::from_slice(&result).map_err(Error::internal)).collect()
+    }
+
+    /// The same for results in any form, which are of no use until they are returned. So stragglers are cancelled, and have none.
+    pub(crate) async fn share_most(
+        &self,
+        statement: String,
+        plan: &impl Serialize,
+        tasks: usize,
+    ) -> Result<Vec<Option<Bytes>>> {
+        self.post(statement, plan, tasks).await?.wait_for_most().await.map_err(Error::internal)
+    }
+
+    async fn post(&self, statement: String, plan: &impl Serialize, tasks: usize) -> Result<Handle> {
         let spec = Spec {
             answer_reads_pins: false,
             kind: Kind::Upkeep,
@@ -55,9 +72,7 @@ impl Crew {
             plan: serde_json::to_vec(plan).map_err(Error::internal)?.into(),
             stages: vec![Stage { affinities: vec![None; tasks], inputs: Vec::new() }],
         };
-        let job = self.jobs.submit_unnamed(spec).await.map_err(Error::internal)?;
-        let results = job.wait().await.map_err(Error::internal)?.into_values().flatten();
-        results.map(|result| serde_json::from_slice(&result).map_err(Error::internal)).collect()
+        self.jobs.submit_unnamed(spec).await.map_err(Error::internal)
     }
 }
 

@@ -218,6 +218,25 @@ async fn a_question_about_the_present_asks_for_the_new_files_without_waiting_for
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_question_about_the_present_of_a_quiet_table_reads_nothing_ahead_by_old_packs() {
+    let store = store();
+    let (writer, reader) = (Node::start(&store), Node::start(&store));
+    busy_table(&writer, 0..9).await;
+    reader.ask("SELECT 1 FROM t WHERE ts < '1960-01-01'").await.unwrap();
+    make_distant(&reader).await;
+
+    let mut reads = watch(&reader, |key| key.starts_with("packs/"));
+    let waited = async {
+        reader.bucket.env().sleep(Duration::from_millis(500)).await;
+        let keys = Vec::from_iter(std::iter::from_fn(|| reads.try_recv().ok()));
+        reader.link.heal();
+        assert!(keys.iter().all(|it| !it.contains("/data/")), "{keys:?}");
+    };
+    let sql = "SELECT count(x) FROM t WHERE ts > '2020-01-01' AND x > 0";
+    assert_eq!(tokio::join!(reader.ask(sql), waited).0.unwrap(), ["36"]);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_query_that_is_optimised_as_it_arrives_sees_what_other_nodes_have_done_since_the_last() {
     let store = store();
     let (writer, reader) = (Node::start(&store), Node::start(&store));

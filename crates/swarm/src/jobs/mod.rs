@@ -54,6 +54,7 @@ mod progress;
 mod reports;
 mod rounds;
 mod scene;
+mod stragglers;
 mod survey;
 mod tally;
 mod task;

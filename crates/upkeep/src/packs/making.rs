@@ -14,7 +14,7 @@ use bytes::Bytes;
 use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 
-use super::stored::{Name, Stored};
+use super::stored::{Name, Stored, frame};
 use super::{Manifest, Member, Pack, Tier, folder, part_key};
 use crate::Merger;
 
@@ -178,7 +178,7 @@ impl<K: Maker> Workshop<K> {
 }
 
 /// The plan of a job, which has a task for each pack. A task's result is its pack without the members,
-/// or `null` if it could not be made.
+/// or `null` if it could not be made. That is a [`frame`], since every node that looks for work reads it.
 #[derive(Serialize, Deserialize)]
 pub(super) struct Backlog {
     table: TableName,
@@ -259,7 +259,7 @@ impl<K: Maker> Plan for Job<K> {
         let names = self.backlog.packs.get(assignment.task.index);
         let names = names.ok_or_else(|| Fault::Node("the job has no such pack".into()))?;
         let pack = self.pack(names).await?;
-        Ok(serde_json::to_vec(&pack).expect("a pack is plain data").into())
+        Ok(frame(&pack).into())
     }
 
     async fn activity(&self) -> Option<Activity> {

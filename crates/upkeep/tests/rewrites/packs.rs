@@ -1,22 +1,25 @@
 //! Which packs there are. What is in them is tested with the query engine.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
 use apiary_bucket::sim::{Profile, SimStore};
-use apiary_table::{Alteration, DataFile, Error, Result, Snapshot};
+use apiary_swarm::MemberConfig;
+use apiary_swarm::jobs::{Jobs, Kind};
+use apiary_table::{Alteration, DataFile, Error, Result, Snapshot, Tables};
 use apiary_upkeep::packs::{
     Index, Maker, Manifest, Member, Pace, Pack, Packer, Packs, PartUploader,
 };
 use apiary_upkeep::partials::{Limits, Partials};
-use apiary_upkeep::{Compactor, Upkeep, UpkeepTask};
+use apiary_upkeep::{Compactor, Merger, Upkeep, UpkeepTask};
 use async_trait::async_trait;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 use tokio::time::sleep;
 
-use crate::farm::{Node, SENSOR_DATA, farm, readings, rows, seconds};
+use crate::farm::{MEMORY_BYTES, Node, SENSOR_DATA, farm, readings, rows, seconds};
 
 /// The options of the table that a pack was made for. It suits no others.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
@@ -221,6 +224,67 @@ async fn the_swarm_packs_a_load_and_makes_no_pack_in_vain() {
     let packed: usize = tops.iter().map(|pack| pack.files().count()).sum();
     assert!(packed + 1 >= snapshot.files().len() && tops.iter().all(|it| it.holds_for(&snapshot)));
     assert_eq!(parts(&store).len(), packed - tops.len());
+}
+
+/// It takes a minute over a pack, and a day over that of the table's first file.
+struct SlowOverTheFirst;
+
+#[async_trait]
+impl Maker for SlowOverTheFirst {
+    type Manifest = MadeFor;
+    type Error = Error;
+
+    fn settled_files<'a>(&self, snapshot: &'a Snapshot) -> Vec<&'a DataFile> {
+        Blanks::<0>.settled_files(snapshot)
+    }
+
+    fn span(&self, snapshot: &Snapshot, member: &Member<MadeFor>) -> Option<Range<i64>> {
+        Blanks::<0>.span(snapshot, member)
+    }
+
+    async fn merge(
+        &self,
+        snapshot: &Snapshot,
+        members: &[Member<MadeFor>],
+        parts: &mut PartUploader,
+    ) -> Result<MadeFor> {
+        let first = &snapshot.files().next().unwrap().key;
+        let is_slow = members.iter().flat_map(Member::files).any(|it| it == first);
+        sleep(seconds(if is_slow { 86_400 } else { 60 })).await;
+        Blanks::<0>.merge(snapshot, members, parts).await
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_packs_of_a_job_are_listed_without_waiting_for_a_straggler() {
+    let (store, mut nodes) = farm(0, Profile::near(), 1, SENSOR_DATA).await;
+    for file in 0..60 {
+        nodes[0].write(&rows(file * 10_000..(file + 1) * 10_000)).await;
+    }
+    nodes[0].begin_upkeep();
+    nodes[0].until_tidy(seconds(300)).await;
+    let snapshot = nodes.remove(0).snapshot().await;
+    let pace = Pace { fan_in: 2, ..Pace::default() };
+    let join = |_| {
+        let (bucket, heartbeat) = (store.connect().0, Some(seconds(5)));
+        let config = MemberConfig { site: "shed".into(), heartbeat };
+        let member = apiary_swarm::Member::join(bucket.clone(), config);
+        let tables = Tables::new(member.clone());
+        let packer = Packer::new(tables.clone(), bucket.clone(), SlowOverTheFirst, pace);
+        let merger = Merger::new(tables, bucket, MEMORY_BYTES, 4);
+        let runners = BTreeMap::from([(Kind::Upkeep, packer.runner(merger.clone()))]);
+        let jobs = Jobs::start(member.clone(), 4, runners);
+        packer.beside(&Compactor::new(member, merger, jobs))
+    };
+    let packers = Vec::from_iter((0..8).map(join));
+    sleep(seconds(120)).await;
+    let due = packers[0].pending(&snapshot).await.unwrap();
+    assert!(due >= 4, "{due}");
+    let round = tokio::time::timeout(seconds(600), packers[0].tend(&readings())).await;
+    assert_eq!(round.expect("it waits for the straggler").unwrap().at_latest, Some(seconds(0)));
+    let packs = Packs::<MadeFor>::new(store.connect().0, pace).of(vec![&snapshot]).await;
+    assert_eq!(packs[&readings()].0.len(), due - 1);
+    assert_eq!(packers[0].pending(&snapshot).await.unwrap(), 1);
 }
 
 #[tokio::test(start_paused = true)]

@@ -22,7 +22,7 @@ use super::closed::{Closer, Views};
 use super::making::{Backlog, Maker, PackKind, UpkeepRunner, Workshop};
 use super::open::OpenPacks;
 use super::renewal::{Renewer, Rests};
-use super::stored::Stored;
+use super::stored::{Stored, next_frame};
 use super::sweep::{Sweeper, Swept};
 use super::{Index, Manifest, Member, Pack};
 use crate::crew::Crew;
@@ -348,12 +348,12 @@ impl<K: Maker> Packer<K> {
         };
         let groups = &groups[..groups.len().min(crew.capacity())];
         let backlog = Backlog::new(table.clone(), groups.iter().map(|it| &row[it.clone()]));
-        crew.share(format!("packing of {table}"), &backlog, groups.len()).await.unwrap_or_else(
-            |error| {
-                tracing::warn!(%table, %error, "packs left unmade");
-                vec![None]
-            },
-        )
+        let results = crew.share_most(format!("packing of {table}"), &backlog, groups.len()).await;
+        let results = results.unwrap_or_else(|error| {
+            tracing::warn!(%table, %error, "packs left unmade");
+            vec![None]
+        });
+        results.iter().map(|result| next_frame(&mut &result.as_ref()?[..])?).collect()
     }
 
     /// `packs`, and the `files` that are in none of them, in order of time. A pack that no longer
