@@ -249,7 +249,7 @@ impl Maker for SlowOverTheFirst {
         parts: &mut PartUploader,
     ) -> Result<MadeFor> {
         let first = &snapshot.files().next().unwrap().key;
-        let is_slow = members.iter().flat_map(Member::files).any(|it| it == first);
+        let is_slow = members.iter().any(|it| matches!(it, Member::File(key) if key == first));
         sleep(seconds(if is_slow { 86_400 } else { 60 })).await;
         Blanks::<0>.merge(snapshot, members, parts).await
     }
