@@ -207,6 +207,12 @@ fn by_days(state: &SessionState, window: &Window) -> Result<Option<LogicalPlan>>
     let day = |time| Result::<_>::Ok(state.udf("date_trunc")?.call(vec![lit("day"), time]));
     let keys = [&series[..], &[day(order[0].expr.clone())?]].concat();
     let key_columns = Vec::from_iter((0..keys.len()).map(|it| ident(name("key", it))));
+    // Two windows share the order of their input only if their keys are the same columns.
+    let as_column = |(number, key): (usize, &Expr)| match (&neighbours, key.try_as_col()) {
+        (Some(_), None) => ident(name("period", number)),
+        _ => key.clone(),
+    };
+    let days_keys = Vec::from_iter(keys.iter().enumerate().map(as_column));
     let (mut totals, mut before, mut today) = (Vec::new(), Vec::new(), Vec::new());
     let mut outputs = Vec::new();
     for column in &columns {
@@ -225,7 +231,7 @@ fn by_days(state: &SessionState, window: &Window) -> Result<Option<LogicalPlan>>
         before
             .push(carry.before(state, call, ident(total_name), &key_columns)?.alias(&before_name));
         let mut within_the_day = call.clone();
-        within_the_day.params.partition_by.clone_from(&keys);
+        within_the_day.params.partition_by.clone_from(&days_keys);
         today.push(Expr::from(within_the_day).alias(&today_name));
         outputs.push(
             carry.combine(state, ident(before_name), ident(today_name))?.alias(result.name()),
@@ -249,7 +255,11 @@ fn by_days(state: &SessionState, window: &Window) -> Result<Option<LogicalPlan>>
     };
     let rows = match &neighbours {
         Some(neighbours) => {
-            neighbours.within_days(with_carried(input.into())?, &keys)?.window(today)?
+            let rows = with_carried(input.into())?;
+            let periods = keys.iter().zip(&days_keys).filter(|(key, column)| key != column);
+            let periods = periods.map(|(key, column)| key.clone().alias(column.to_string()));
+            let columns = rows.schema().columns().into_iter().map(Expr::Column).chain(periods);
+            neighbours.within_days(rows.project(columns)?, &days_keys)?.window(today)?
         }
         None => with_carried(LogicalPlanBuilder::from(input).window(today)?)?,
     };

@@ -350,8 +350,8 @@ async fn both_passes_have_rows_that_tie_in_one_order() {
     let w = "OVER (PARTITION BY sensor ORDER BY ts";
     let sql = format!(
         "SELECT max(firsts) FROM (SELECT count(DISTINCT x - so_far) AS firsts FROM
-           (SELECT sensor, x, sum(step) {w}, x ROWS UNBOUNDED PRECEDING) AS so_far FROM
-             (SELECT sensor, ts, x, x - lag(x) {w}) AS step FROM t)) GROUP BY sensor)"
+           (SELECT sensor, x, sum(step) {w}, x) AS so_far FROM
+             (SELECT sensor, ts, x, x - lag(x) {w}) AS step FROM t WHERE x IS NOT NULL)) GROUP BY sensor)"
     );
     let plan = rig.plan(&sql, Sizes { approach: TWO_PASSES, ..sizes(0) }).await.unwrap();
     assert!(plan.explain(&rig.context()).await.unwrap().contains("__neighbour_"));

@@ -129,7 +129,7 @@ WITH m AS (SELECT sensor, date_bin(INTERVAL '5 minutes', ts, TIMESTAMP '2000-01-
 
 -- question: rain-so-far
 -- days: 180
--- seconds: 30
+-- seconds: 21
 -- When had each gauge caught its first 100 mm?
 WITH d AS (SELECT sensor, ts, greatest(rain_tips - lag(rain_tips) OVER (PARTITION BY sensor ORDER BY ts), 0) AS tips FROM readings WHERE ts >= '{from}' AND ts < '{to}') SELECT sensor, min(ts) FROM (SELECT sensor, ts, sum(tips) OVER (PARTITION BY sensor ORDER BY ts) AS so_far FROM d) t WHERE so_far >= 500 GROUP BY 1 ORDER BY 1;
 

@@ -45,7 +45,7 @@ pub(super) struct Rig {
     pub batch_rows: usize,
     /// Whether plans are put through the rewrites that make them read less.
     pub is_refined: bool,
-    /// Whether the node that takes a query then searches the summaries, however small the table is.
+    /// Whether files with copies get summaries too, and the node that takes a query searches those however small they are.
     pub searches: bool,
     /// Of the tables that are added from now on.
     pub options: BTreeMap<String, String>,
@@ -152,6 +152,9 @@ impl Rig {
         let member = MemberConfig { site: "test".into(), heartbeat: None };
         let tables = Tables::new(Member::join(self.store.connect().0, member));
         let table = TableName::parse(name).unwrap();
+        if self.searches {
+            tables.summarise_with(crate::summariser());
+        }
         tables.create(&table, &sorted[0].schema(), &self.options, None).await.unwrap();
         for (number, batch) in sorted.iter().chain(fresh).enumerate() {
             let mut append = tables.append(&tables.snapshot(&table).await.unwrap()).await.unwrap();

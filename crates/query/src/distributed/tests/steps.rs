@@ -8,7 +8,7 @@ use rand::SeedableRng;
 use rand::seq::IndexedRandom;
 use rand_chacha::ChaCha8Rng;
 
-use super::copies::{FILE_ROWS, rig_of, sizes};
+use super::copies::{FILE_ROWS, sizes};
 use super::rig::Rig;
 use super::series::plans_that_agree;
 
@@ -74,8 +74,12 @@ fn readings(number: i64, hours: std::ops::Range<i64>, rows: i64) -> RecordBatch 
 async fn rig() -> Rig {
     let sorted = [2..50, 50..96, 96..144].into_iter().zip(0..);
     let sorted = sorted.map(|(hours, number)| readings(number, hours, FILE_ROWS + 4_000));
-    let mut rig = rig_of([sorted.collect(), vec![readings(4, 1..146, 3_000)]]).await;
+    let mut rig = Rig::new();
     (rig.is_refined, rig.searches) = (true, true);
+    rig.options = [("time_column", "ts"), ("series", "field,sensor")]
+        .map(|(k, v)| (k.into(), v.into()))
+        .into();
+    rig.add_with_copies("t", &Vec::from_iter(sorted), &[readings(4, 1..146, 3_000)]).await;
     rig
 }
 

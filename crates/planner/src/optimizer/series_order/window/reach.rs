@@ -6,7 +6,7 @@ use datafusion::physical_expr::expressions::{Column, Literal};
 use datafusion::physical_plan::projection::ProjectionExec;
 
 use super::boundaries::Extent;
-use super::{Direction, Expr, Plan, Window, rises_with};
+use super::{Direction, Expr, Plan, SeriesWindowExec, Window, rises_with};
 
 const SECOND_MICROS: i64 = 1_000_000;
 const DAY_MICROS: i64 = 86_400 * SECOND_MICROS;
@@ -31,8 +31,8 @@ impl Reach {
 
     /// `None` if no span of time is sure to hold a row's frames.
     pub(super) fn of(window: &Window, input: &Plan) -> Option<Reach> {
-        let computed =
-            window.series.iter().filter_map(|key| computed_period(key, window.time, input));
+        let keys = window.series.iter().filter_map(|key| key.downcast_ref::<Column>());
+        let computed = keys.filter_map(|key| computed_period(key.index(), window.time, input));
         let periods = window.periods.iter().chain(computed);
         if let Some(bucket_micros) = periods.filter_map(width_micros).min() {
             return Some(Reach { bucket_micros, ..Reach::INSTANT });
@@ -48,11 +48,18 @@ impl Reach {
     }
 }
 
-/// What `key` is, if `input` computes it from its column `time`. It does so for a key of several functions.
-fn computed_period<'a>(key: &Expr, time: usize, input: &'a Plan) -> Option<&'a Expr> {
-    let outputs = input.downcast_ref::<ProjectionExec>()?.expr();
-    let time = outputs[time].expr.downcast_ref::<Column>()?.index();
-    Some(&outputs[key.downcast_ref::<Column>()?.index()].expr).filter(|it| rises_with(it, time))
+/// What the column `key` of `rows` is, if it was computed from their column `time`. So is a key of several functions.
+fn computed_period(key: usize, time: usize, rows: &Plan) -> Option<&Expr> {
+    let input = rows.children().pop()?;
+    if rows.is::<SeriesWindowExec>() && key.max(time) < input.schema().fields().len() {
+        return computed_period(key, time, input);
+    }
+    let outputs = rows.downcast_ref::<ProjectionExec>()?.expr();
+    let (key, time) = (&outputs[key].expr, outputs[time].expr.downcast_ref::<Column>()?.index());
+    match rises_with(key, time) {
+        true => Some(key),
+        false => computed_period(key.downcast_ref::<Column>()?.index(), time, input),
+    }
 }
 
 /// The column that `expr` puts in buckets and their width, if one begins at every midnight in UTC.
