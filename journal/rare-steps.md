@@ -29,5 +29,5 @@ The first version was estimated at over 1,000 s. DataFusion turned the day into 
 ## Left as they were
 
 - **Quartiles that read 199 GB.** We had guessed at a missed bracket, or at the `ARRAY`. The farm's `EXPLAIN` showed one pass for 10 days and three for 30 or 60, with no preview read. That farm had only packs of eight files,
-  which by arithmetic gives 900,000 cells for 30 days, over the preview's limit. So the [further passes](quantiles-in-one-pass.md) are still needed.
+  which by arithmetic gives 900,000 cells for 30 days, over the preview's limit. Once all packs were made, the estimate for 60 days fell from 21.8 s to 4.6. So the [further passes](quantiles-in-one-pass.md) are still needed while packs are behind.
 - **`drying-power`** (74 s by the estimate) needs the wind of every shed on each tile.
