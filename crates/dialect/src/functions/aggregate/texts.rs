@@ -213,8 +213,8 @@ mod tests {
     #[test]
     fn each_group_counts_its_own_texts_once_however_its_states_are_handed_on() {
         let text =
-            |row: usize| (row % 7 > 0).then(|| format!("too long to be inlined {}", row % 331));
-        let is_wanted = |row: usize| (row % 11 > 0).then_some(row % 5 > 0 && row % 6 != 2);
+            |row: usize| (row % 7 != 3).then(|| format!("too long to be inlined {}", row % 331));
+        let is_wanted = |row: usize| (row % 11 != 4).then_some(row % 5 != 1 && row % 6 != 2);
         let (rows, groups) = (0..1_500, Vec::from_iter((0..1_500).map(|row| row % 6)));
         let texts = [Arc::new(StringViewArray::from_iter(rows.clone().map(text))) as ArrayRef];
         let wanted = BooleanArray::from_iter(rows.clone().map(is_wanted));
