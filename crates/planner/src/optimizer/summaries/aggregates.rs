@@ -173,32 +173,6 @@ pub(super) fn is_rewritten(aggregate: &Aggregate) -> bool {
     aggregate.schema.has_column_with_unqualified_name(&merged_name(0))
 }
 
-/// `plan` with a row for each cell in place of each group, if its top is a [`rewrite`] of only sums and extremes.
-pub(super) fn unmerged(plan: &LogicalPlan) -> Result<Option<LogicalPlan>> {
-    let aggregate = match plan {
-        LogicalPlan::Projection(Projection { expr, input, .. }) => {
-            let above = |it| Projection::try_new(expr.clone(), Arc::new(it));
-            return Ok(unmerged(input)?.map(above).transpose()?.map(LogicalPlan::Projection));
-        }
-        LogicalPlan::Aggregate(aggregate) if is_rewritten(aggregate) => aggregate,
-        _ => return Ok(None),
-    };
-    let mut values = aggregate.group_expr.clone();
-    for call in &aggregate.aggr_expr {
-        let Expr::AggregateFunction(call) = call.clone().unalias() else { return Ok(None) };
-        match (call.func.name(), &call.params.args[..], call.params.distinct, &call.params.filter) {
-            ("sum" | "min" | "max", [value], false, None) => values.push(value.clone()),
-            _ => return Ok(None),
-        }
-    }
-    let columns = values.into_iter().zip(aggregate.schema.iter()).map(|(value, (table, field))| {
-        let value = value.unalias().cast_to(field.data_type(), aggregate.input.schema())?;
-        Ok(value.alias_qualified(table.cloned(), field.name()))
-    });
-    let cells = Projection::try_new(columns.collect::<Result<_>>()?, Arc::clone(&aggregate.input))?;
-    Ok(Some(LogicalPlan::Projection(cells)))
-}
-
 /// The `sum` of SQL, which does not wrap round.
 fn sum(values: Expr) -> Expr {
     amend(sum_udaf()).call(vec![values])

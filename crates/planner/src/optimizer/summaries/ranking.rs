@@ -19,7 +19,6 @@ use datafusion::logical_expr::{
     Expr, ExprFunctionExt, LogicalPlan, LogicalPlanBuilder, SortExpr, ident, lit, when,
 };
 
-use super::aggregates::unmerged;
 use super::bounds::{plain_range, within};
 use super::lineage::table_column;
 use super::narrowing::{Searched, Step, step_bytes};
@@ -29,9 +28,6 @@ use super::series_times::SeriesTimes;
 use super::{Draft, Planner};
 use crate::optimizer::Planning;
 use crate::summary::packs::Indexes;
-
-/// For more than this many of each group, all cells would be sorted.
-const MOST_ROWS_AMONG_CELLS: usize = 256;
 
 const BUCKET: &str = "bucket{}";
 const KEY: &str = "key{}";
@@ -91,7 +87,7 @@ impl Wanted {
                 return searched.run(planning, best.1, (best.0, 1)).await;
             }
         }
-        let ranking = |step| self.best_buckets(planning, searched, step, draft);
+        let ranking = |step| draft(self.best_buckets(planning, searched, step)?);
         let found = self.best_files(planning, searched)?.map(SeriesTimes::from);
         searched.buckets(planning, (ranking, &self.groups), found, most_rows, bytes_at).await
     }
@@ -193,27 +189,19 @@ impl Wanted {
         plan.project([ident(BUCKET)].into_iter().chain(key.map(|_| ident(KEY))))?.build()
     }
 
-    /// A plan for each bucket and key of a `step` that may have wanted rows. `draft` has summaries answer an aggregate.
+    /// A plan for each bucket and key of a `step` that may have wanted rows.
     fn best_buckets(
         &self,
         planning: &Planning,
         searched: &Searched,
         step: Step,
-        draft: impl Fn(LogicalPlan) -> Result<Draft>,
-    ) -> Result<Draft> {
+    ) -> Result<LogicalPlan> {
         let (aggregates, order) = self.merits(searched)?;
         let cell = Vec::from_iter(
             [ident(BUCKET)].into_iter().chain(step.key.as_ref().map(|_| ident(KEY))),
         );
         let groups = self.groups_and(step.key).chain([step.bucket.alias(BUCKET)]);
-        let buckets = LogicalPlanBuilder::from(step.rows).aggregate(groups, aggregates)?;
-        let Draft { plan: buckets, report, .. } = draft(buckets.build()?)?;
-        // Cells can be ranked as well as buckets, and merging them would be most of the work. Raw rows merge cheaply.
-        let raw_rows = report.read_rows() - report.cells();
-        let has_mostly_cells =
-            self.rows <= MOST_ROWS_AMONG_CELLS && report.fetched_cells() > raw_rows;
-        let cells = has_mostly_cells.then(|| unmerged(&buckets.data)).transpose()?.flatten();
-        let cells = LogicalPlanBuilder::from(cells.unwrap_or(buckets.data));
+        let cells = LogicalPlanBuilder::from(step.rows).aggregate(groups, aggregates)?;
         let ranked = |cells: LogicalPlanBuilder, name: &str, more: &[Expr]| {
             cells.window([self.rank(planning, more, &order)?.alias(name)])
         };
@@ -235,7 +223,7 @@ impl Wanted {
                 few.filter(is_whole.or(is_in_time(among_whole)))?
             }
         };
-        Ok(Draft::of(cells.aggregate(cell, Vec::<Expr>::new())?.build()?, report))
+        cells.aggregate(cell, Vec::<Expr>::new())?.build()
     }
 
     /// The aggregates by which buckets are ranked, and their order.
