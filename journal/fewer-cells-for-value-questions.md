@@ -25,7 +25,6 @@ Each row is a question whose plan or profile shows that it depends on that chang
 | "Was it ever" reads the rollups that mix bands | `waterlogged-by-soil/1` | 7.5 MB | 5.4 |
 | | `farm-cells-gone-low/1` | 8.7 MB | 7.2 |
 | Two limits come from rollups | `chill-hours/1` | 27 MB, 200 requests | 7.0, 130 |
-| A step ranks cells without merging them | `hottest-ever/2` | 175 ms | 58 |
 | The first time beyond a limit comes from histograms | `first-warm-soil` | not shown: this table has no such histograms | |
 | Cells get a key each for their bucket, and no runs | | no gain stood out from the noise | |
 
@@ -47,7 +46,9 @@ A summary is reckoned at two pages for each series that was found, where a step 
 
 ## What went wrong
 
-- Mixed rollups made a finer step of `hottest-ever/1` cheap enough in bytes. It then grouped its cells, and the question went from 100 ms to 300. Ranking the cells as they are brought it back to 100.
+- Mixed rollups made a finer step of `hottest-ever/1` cheap enough in bytes. It then groups its cells, and **the question went from 100 ms to 300,** and from 2 MB to 4.
+  Commit df4933cc ranked the cells without merging them, which brought that back to 100, and the second spelling from 175 to 58. But one search of the existing tests was then no longer used, and we took it out without finding why.
+  It also chose summaries before the optimiser had dropped the counts that a ranking may not need, which rules rollups out under a limit. The figures of bytes above were taken with it, for questions that rank nothing.
 - We expected repeated planning to be much of a light question. On `rural`, with a median of 128 ms, refining was 9% of the samples and physical planning 5%. The threads that make requests had 44%, of which a tenth reads the size of the process every 5 ms. So planning was left alone.
 
 ## What is left
