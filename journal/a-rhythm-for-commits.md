@@ -62,6 +62,8 @@ We first meant to tell the committer the time by `store_time`. Nodes may differ 
 | 300 writers | $1,216 | $1,038 | 1.62 to 1.35 |
 
 Those two were counted with the saving on leases that was [taken back](#not-done). Without it, add $25 and $8.
+On 40 real nodes on `rural-queued`, 50 s of lines to one table came to $318, with a median of 1.08 s and a p99 of 1.52 over 200 writes. An earlier run of 49dae4aa had $371, 1.18 and 1.89. Our build had other changes of the same day too.
+
 A near store is treated as before: 0.62 s before and 0.61 after, with 40 gateways.
 
 ## Not done

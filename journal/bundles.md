@@ -33,6 +33,9 @@ The rows of the last two columns are for 700 nodes, with [a saving on leases](a-
 
 Each table still pays two PUTs for a version, and each writer still reads each table's ledger and floor. Those are most of what is left, and only slower writes would lower them.
 
+On 40 real nodes on `rural-queued`, one minute of lines to ten tables came to **$1,429** a month, with a median of 1.65 s and a p99 of 2.33 over 240 writes. An earlier run of 49dae4aa had $3,141, 1.45 and 2.61.
+SQL and delta-rs both counted the rows that were acknowledged. That build had other changes of the same day too.
+
 ## What failed
 
 **We expected one committer for all tables,** since a node steps in for all of them at once. The first few writers race, and the ten tables went to about four nodes. Each lists and reads every bundle.
