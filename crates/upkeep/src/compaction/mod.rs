@@ -157,9 +157,7 @@ impl UpkeepTask for Compactor {
             let env = self.crew.member.bucket().env();
             let mut desk = self.desks.lock().remove(table).unwrap_or_default();
             // Before the snapshot is taken, so that it shows all that they did.
-            let heavy = desk.heavy.take_if(|heavy| heavy.is_finished());
-            let may_have_merged_elsewhere = heavy.is_some() || !desk.tail.is_idle();
-            if let Some(heavy) = heavy {
+            if let Some(heavy) = desk.heavy.take_if(|heavy| heavy.is_finished()) {
                 desk.taken.clear();
                 for ending in heavy.await {
                     desk.note(ending, env.now());
@@ -167,11 +165,7 @@ impl UpkeepTask for Compactor {
             }
             let round = async {
                 desk.tail.ended().await?.into_iter().for_each(|it| desk.note(it, env.now()));
-                let snapshot = match may_have_merged_elsewhere {
-                    true => self.merger.tables().snapshot_for_upkeep(table).await,
-                    false => self.merger.tables().followed_snapshot(table).await,
-                };
-                match snapshot {
+                match self.merger.tables().snapshot_for_upkeep(table).await {
                     Err(Error::NotFound(_)) => Ok(None),
                     snapshot => self.round(&snapshot?, &mut desk).await,
                 }

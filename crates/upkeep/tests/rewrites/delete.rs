@@ -145,14 +145,8 @@ async fn deletes_without_end_do_not_starve_a_slow_compaction() {
 /// each attempt takes longer than upkeep usually waits.
 async fn delete_slowly(node: &Node) -> Result<Ack> {
     let plan = || async {
-        // Just after a merge there may be no file that upkeep wants, and nothing to start over for.
-        let mut snapshot = node.snapshot().await;
-        while snapshot.files().all(|file| file.committed_by_ms().is_some()) {
-            sleep(seconds(1)).await;
-            snapshot = node.snapshot().await;
-        }
-        // That file may wait 85 s for its merge, which then gives way for 120.
-        sleep(seconds(220)).await;
+        let snapshot = node.snapshot().await;
+        sleep(seconds(200)).await;
         Ok::<_, Error>((snapshot, Arc::new(WhereId(|id| id % 5 == 0)) as Arc<dyn Condition>))
     };
     node.tables.delete_as_planned(plan().await?, plan, None, 1 << 20).await
