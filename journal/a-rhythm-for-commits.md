@@ -25,7 +25,7 @@ Computing takes no time there, so it says nothing of slow boards.
 | Writers foresee versions from their stamps | 15% fewer reads of versions, and 0.05 s more at the p99 |
 | A write's reads are sent twice once it has waited 1 s | the largest gain: see below |
 | A version's PUTs are copied after the median time, if eight requests wait | 0.05 s at the p99, for $25 to $40 |
-| Upkeep tasks share the owner's reading | not measured apart |
+| Packing and retention share the owner's reading | not measured apart. The figures here were taken while compaction shared it too |
 
 The acknowledgement is as it was: a writer reads every version from its hint to its result, and then the floor.
 
@@ -83,5 +83,5 @@ and each file is compared once with their union. In `the_time_to_commit_a_backlo
 **Nothing bounded the queue.** Once requests waited 30 s, every client gave up and sent its rows again. A writer now refuses new rows while its queue stands.
 The first rule refused while the oldest request was 6 s old, and only just after a late answer. With 20 writes a second for an uplink that carries about five, that still let 230 of 1,500 time out, beside 176 that were answered.
 The second let no write join a request that was 2 s old, once two versions had answered late. Then 416 were answered and none timed out, but the backlog of an outage no longer cleared within its test's 15 s.
-So the answers must now have been late for 12 s.
+So the answers must now have been late for 12 s, and waits on a slow store do not count.
 Neither change has been run at 160 files a second on real nodes.

@@ -342,6 +342,8 @@ impl Follower<'_> {
                 continue;
             };
             let now = ledger.bucket.env().now();
+            // On a slow store all requests wait, and sending them again would not help.
+            let landed_at = landed_at.filter(|_| ledger.bucket.slowness().is_none());
             unanswered.congestion.lock().note_answer(now, now - landed_at.unwrap_or(now));
             self.context.common.acknowledgements.note(&ledger.table, entry);
             let table_when_sent =
