@@ -6,7 +6,7 @@ import re
 from collections import defaultdict
 from collections.abc import Iterator
 
-from .record import DERIVED, Request
+from .record import BUNDLES, DERIVED, Request
 
 
 class Bucket:
@@ -20,13 +20,14 @@ class Bucket:
             node: won.answered for node, _, won in self.lease_entries if won.body.get("closed") == "expired"
         }
         self.lane_fences = _lane_fences(self.slots)
+        self.first_bundles = _first_bundles(requests)
 
 
 def _slots(requests: list[Request]) -> dict[str, list[Request]]:
     """Each slot's winners, earliest first. There are several only if it was deleted between them."""
     slots = defaultdict(list)
     for request in sorted(requests, key=lambda request: request.sent):
-        if request.verb == "PUT" and not request.key.startswith(DERIVED):
+        if request.verb == "PUT" and not request.key.startswith((*DERIVED, BUNDLES)):
             slots[request.key].append(request)
     return dict(slots)
 
@@ -47,6 +48,16 @@ def _lane_fences(slots: dict[str, list[Request]]) -> dict[str, int]:
             lane, _, slot = key.rpartition("-")
             fences[lane] = min(int(slot), fences.get(lane, int(slot)))
     return fences
+
+
+def _first_bundles(requests: list[Request]) -> dict[str, int]:
+    """When each node that has sent bundles sent its first."""
+    firsts: dict[str, int] = {}
+    for request in requests:
+        if request.verb == "PUT" and request.key.startswith(BUNDLES):
+            node = request.key.removeprefix(BUNDLES).partition("-")[0]
+            firsts[node] = min(request.sent, firsts.get(node, request.sent))
+    return firsts
 
 
 def _outputs(slots: dict[str, list[Request]]) -> Iterator[tuple[str, list[str], Request]]:

@@ -101,6 +101,12 @@ def nothing_counts_after_a_fence(record: Record, model: Model) -> Iterator[str]:
     def after_expiry(node: str, key: str) -> bool:
         return node in expired and key in slots and slots[key][0].sent > expired[node]
 
+    def may_have_bundled(node: str, version_key: str) -> bool:
+        """A bundle counts until a version records its node's fence, whatever is in its slots, then or later."""
+        won = slots.get(version_key, [])[:1]
+        is_after_a_bundle = any(bucket.first_bundles.get(node, inf) <= it.answered for it in won)
+        return is_after_a_bundle and not after_expiry(node, version_key)
+
     fenced: set[tuple[str, str]] = set()
     for version in sorted(record.versions + record.receipts, key=lambda version: version.number):
         table, name = version.table, f"{version.table} v{version.number}"
@@ -108,11 +114,8 @@ def nothing_counts_after_a_fence(record: Record, model: Model) -> Iterator[str]:
             yield f"{name} was written by {version.carrier} after its fence"
         for node, slot in version.tickets:
             lane = f"lanes/{table}/{node}"
-            if (
-                (table, node) in fenced
-                or slot > bucket.lane_fences.get(lane, slot)
-                or after_expiry(node, f"{lane}-{slot:020}")
-            ):
+            is_late = slot > bucket.lane_fences.get(lane, slot) or after_expiry(node, f"{lane}-{slot:020}")
+            if (table, node) in fenced or is_late and not may_have_bundled(node, version.key):
                 yield f"{name} takes ticket {slot} of {node} after its fence"
         fenced.update((table, node) for node in version.fences)
     first_outputs: dict[str, Request] = {}

@@ -19,7 +19,7 @@ import pyarrow.parquet
 
 from . import keyed
 from .lab import order
-from .record import DERIVED, KEYED_TABLES, STORY_TABLES, Request, Version, save
+from .record import BUNDLES, DERIVED, KEYED_TABLES, STORY_TABLES, Request, Version, save
 
 _REJECTED_LINES = "apiary_rejected_lines"  # The nodes make this table, and it holds no batches.
 _ALERTS = "apiary_alert_"  # An alert has a ledger, under its name with this before it.
@@ -156,7 +156,8 @@ def observe(view: View, folder: Path, stop: Event) -> None:
 
 def _matters(entry: dict[str, Any]) -> bool:
     took_effect = entry["store"] is not None and (entry["store"]["status"] or 0) // 100 == 2
-    return took_effect and (entry["verb"] == "DELETE" or entry["if_absent"] or entry["key"].startswith(DERIVED))
+    is_kept = entry["verb"] == "DELETE" or entry["if_absent"] or entry["key"].startswith((*DERIVED, BUNDLES))
+    return took_effect and is_kept
 
 
 def request_from(prefix: Path, entry: dict[str, Any]) -> Request:

@@ -19,6 +19,7 @@ CHANGES = ("write", "delete", "create", "alter", "drop")
 STORY_TABLES = "_story_"  # In the names of the tables that hold no batches.
 KEYED_TABLES = "_keyed_"  # In the names of the tables whose rows are followed one by one.
 DERIVED = ("summaries/", "packs/", "partials/", "manifests/", "key-index/")  # Keys that decide nothing.
+BUNDLES = "hints/_swarm/bundles/"  # Each is named `<node>-<random>`, and holds commit requests for several tables.
 # Each sort of poison, and how many nodes must die of it. A crash kills the process that reads the file, and a wreck
 # its whole node; of those, the first three count only if their heartbeats had landed. Bad luck kills three readers.
 POISONS = {"crash": range(3, 4), "wreck": range(16, 20), "bad-luck": range(3, 4)}
@@ -156,7 +157,7 @@ class Version:
 
 @dataclass
 class Request:
-    """A put-if-absent that won, a deletion, or any use of what is `DERIVED`. Times are the proxy's microseconds."""
+    """A put-if-absent that won, a deletion, a bundle, or any use of what is `DERIVED`. Times are the proxy's microseconds."""
 
     verb: str
     key: str

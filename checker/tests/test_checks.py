@@ -9,7 +9,7 @@ from checker import rows
 from checker.bucket_checks import one_winner_counts
 from checker.model import Model
 from checker.queries import ROUNDED
-from checker.record import Attempt, Command, Fault, Op, Trial, Version
+from checker.record import BUNDLES, Attempt, Command, Fault, Op, Trial, Version
 from checker.report import CHECKS
 
 from .history import COUNT, TASK, History, answer, delete, failure, ok, output, put, slot
@@ -575,6 +575,25 @@ class Bucket(Case):
     def test_a_ticket_beyond_the_fence_counts(self) -> None:
         self.h.versions[3].tickets.append(("z", 2))
         self.caught_by("nothing_counts_after_a_fence")
+
+    def test_a_bundle_passes_a_fence_only_until_the_ledger_has_that(self) -> None:
+        self.h.versions[3].tickets.append(("z", 2))
+        self.record.requests += [put(f"{BUNDLES}a-0", 5), put(f"{BUNDLES}z-1", 7)]
+        self.caught_by("nothing_counts_after_a_fence")
+        self.record.requests.append(put(f"{BUNDLES}z-0", 5))
+        self.passes()
+        self.h.versions[5].tickets.append(("z", 3))
+        self.caught_by("nothing_counts_after_a_fence")
+        self.h.versions[4].fences = []
+        self.caught_by("nothing_counts_after_a_fence")
+
+    def test_an_expired_node_fills_a_slot_that_its_bundle_had_stood_for(self) -> None:
+        self.h.versions[3].tickets.append(("z", 1))
+        self.record.requests = [it for it in self.record.requests if it.key != slot("lanes/t/z-", 1)]
+        self.record.requests.append(put(slot("lanes/t/z-", 1), 21, node=1))
+        self.caught_by("nothing_counts_after_a_fence")
+        self.record.requests.append(put(f"{BUNDLES}z-0", 5))
+        self.passes()
 
     def test_an_expired_node_publishes_an_output(self) -> None:
         self.record.requests.append(put(slot("jobs/j/n/tasks/0.1/", 1), 21, output("z", "stale")))
