@@ -25,7 +25,7 @@ Computing takes no time there, so it says nothing of slow boards.
 | Writers foresee versions from their stamps | 15% fewer reads of versions, and 0.05 s more at the p99 |
 | A write's reads are sent twice once it has waited 1 s | the largest gain: see below |
 | A version's PUTs are copied after the median time, if eight requests wait | 0.05 s at the p99, for $25 to $40 |
-| Upkeep tasks share the owner's reading | not measured apart |
+| Packing and retention share the owner's reading | not measured apart. The figures here were taken while compaction shared it too |
 
 The acknowledgement is as it was: a writer reads every version from its hint to its result, and then the floor.
 
@@ -62,6 +62,8 @@ We first meant to tell the committer the time by `store_time`. Nodes may differ 
 | 300 writers | $1,216 | $1,038 | 1.62 to 1.35 |
 
 Those two were counted with the saving on leases that was [taken back](#not-done). Without it, add $25 and $8.
+On 40 real nodes on `rural-queued`, 50 s of lines to one table came to $318, with a median of 1.08 s and a p99 of 1.52 over 200 writes. An earlier run of 49dae4aa had $371, 1.18 and 1.89. Our build had other changes of the same day too.
+
 A near store is treated as before: 0.62 s before and 0.61 after, with 40 gateways.
 
 ## Not done
@@ -81,5 +83,5 @@ and each file is compared once with their union. In `the_time_to_commit_a_backlo
 **Nothing bounded the queue.** Once requests waited 30 s, every client gave up and sent its rows again. A writer now refuses new rows while its queue stands.
 The first rule refused while the oldest request was 6 s old, and only just after a late answer. With 20 writes a second for an uplink that carries about five, that still let 230 of 1,500 time out, beside 176 that were answered.
 The second let no write join a request that was 2 s old, once two versions had answered late. Then 416 were answered and none timed out, but the backlog of an outage no longer cleared within its test's 15 s.
-So the answers must now have been late for 12 s.
+So the answers must now have been late for 12 s, and waits on a slow store do not count.
 Neither change has been run at 160 files a second on real nodes.
