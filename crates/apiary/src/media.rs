@@ -10,6 +10,8 @@ pub(crate) const PARQUET: &str = "application/vnd.apache.parquet";
 pub(crate) const FIRST_SENT_HEADER: &str = "Apiary-First-Sent";
 /// What the refusal of such a batch says, if it has come too late.
 pub(crate) const KEY_FORGOTTEN: &str = "may have forgotten its key";
+/// How the refusal of a body that did not all arrive begins. It says nothing of the batch, or of earlier attempts.
+pub(crate) const BROKE_OFF: &str = "the body broke off";
 /// The time for lines that have none.
 pub(crate) const ARRIVED_HEADER: &str = "Apiary-Arrived";
 /// How many lines were bad.

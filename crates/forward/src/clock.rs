@@ -42,7 +42,7 @@ pub(crate) struct Arrival {
     pub(crate) leap: Option<Leap>,
 }
 
-/// The calendar has just been set forward, as it is when a board reaches a time server.
+/// The calendar has just been set, as it is when a board reaches a time server.
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
 pub(crate) struct Leap {
     from_nanos: i64,
@@ -53,7 +53,7 @@ impl Leap {
     /// The one between two readings of a boot, or else the `last` if that is recent.
     pub(crate) fn latest(last: Option<Leap>, earlier: Reading, now: Reading) -> Option<Leap> {
         let from_nanos = earlier.calendar_nanos + (now.uptime_nanos - earlier.uptime_nanos);
-        match now.calendar_nanos - from_nanos > MOST_ERROR_NANOS {
+        match now.calendar_nanos.abs_diff(from_nanos) > MOST_ERROR_NANOS as u64 {
             true => Some(Leap { from_nanos, to_nanos: now.calendar_nanos }),
             false => last.filter(|it| now.calendar_nanos - it.to_nanos < AFTERMATH_NANOS),
         }
@@ -80,8 +80,16 @@ impl Arrival {
             return Some(time.map(|it| it + (nanos - calendar)));
         }
         let Leap { from_nanos, to_nanos } = self.leap?;
-        let is_from_before = (from_nanos - AFTERMATH_NANOS..=from_nanos).contains(&nanos);
-        is_from_before.then(|| Some(to_nanos + (nanos - from_nanos)))
+        let is_from_before = (from_nanos - AFTERMATH_NANOS..=from_nanos).contains(&nanos)
+            && (from_nanos < to_nanos || nanos > calendar + TOLERANCE_NANOS);
+        // The leap may be what made the calendar wrong.
+        let error_now = time.map(|it| it - calendar).filter(|it| it.abs() > MOST_ERROR_NANOS);
+        let error_before = to_nanos - from_nanos + error_now.unwrap_or(0);
+        let was_wrong = match time {
+            Some(_) => error_before.abs() > MOST_ERROR_NANOS,
+            None => from_nanos < to_nanos || calendar >= EARLIEST_NANOS,
+        };
+        (is_from_before && was_wrong).then(|| Some(nanos + error_before))
     }
 }
 

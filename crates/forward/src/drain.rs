@@ -5,6 +5,7 @@ use std::io::{self, ErrorKind};
 
 use serde_json::json;
 
+use crate::clock::SECOND_NANOS;
 use crate::plan::{Parcel, Plan};
 use crate::spool::{Record, plan_file};
 use crate::{Spool, Target};
@@ -12,6 +13,8 @@ use crate::{Spool, Target};
 const PARCELS_AT_ONCE: usize = 16;
 /// A table whose batches are refused so often in one segment waits for the next pass, and the others go on.
 const MOST_REFUSALS: usize = 32;
+/// A segment that cannot be read may be for any table, so all wait for it. After this long they go on without it.
+const UNREADABLE_PATIENCE_NANOS: i64 = 300 * SECOND_NANOS;
 const SENDERS_KEYS: &str = "keys";
 /// They are written again with each new one.
 const MOST_SENDERS_KEYS: usize = 256;
@@ -70,6 +73,8 @@ pub struct Drain<'a> {
     spool: &'a Spool,
     /// The tables for which each segment is known to be waiting, so that it is not read in vain.
     waiting: BTreeMap<String, BTreeSet<String>>,
+    /// When each segment that has never been read was first tried, by the store's clock.
+    unreadable: BTreeMap<String, i64>,
     /// Hashes of the latest keys that senders chose, and when each was first sent. A sender that
     /// missed its answer has queued its batch twice, and an outage may part the two.
     senders_keys: VecDeque<([u8; 8], i64)>,
@@ -78,7 +83,8 @@ pub struct Drain<'a> {
 impl<'a> Drain<'a> {
     /// Carries on where the last one stopped.
     pub fn new(spool: &'a Spool) -> Drain<'a> {
-        Drain { spool, waiting: BTreeMap::new(), senders_keys: spool.note_or_default(SENDERS_KEYS) }
+        let senders_keys = spool.note_or_default(SENDERS_KEYS);
+        Drain { spool, waiting: BTreeMap::new(), unreadable: BTreeMap::new(), senders_keys }
     }
 
     /// Goes once through the spool, and sends what can be sent. It leaves the segment that still takes batches
@@ -94,8 +100,18 @@ impl<'a> Drain<'a> {
                 }
                 let Some(now_nanos) = swarm.ready() else { break };
                 let learnt = self.spool.learn_time(now_nanos);
-                outcome =
-                    outcome.and(learnt).and(self.drain(&segment, swarm, now_nanos, &mut held));
+                let records = self.spool.read(&segment);
+                if records.is_ok() {
+                    self.unreadable.remove(&segment);
+                } else if !self.waiting.contains_key(&segment) {
+                    let since = *self.unreadable.entry(segment.clone()).or_insert(now_nanos);
+                    if now_nanos - since < UNREADABLE_PATIENCE_NANOS {
+                        return records.map(drop);
+                    }
+                }
+                let drained =
+                    records.and_then(|it| self.drain((&segment, &it), swarm, now_nanos, &mut held));
+                outcome = outcome.and(learnt).and(drained);
                 held.extend(self.waiting.get(&segment).into_iter().flatten().cloned());
             }
             if is_open {
@@ -109,16 +125,16 @@ impl<'a> Drain<'a> {
     /// Sends what it can of one segment, apart from the tables that are `held` up by an earlier batch.
     fn drain(
         &mut self,
-        segment: &str,
+        (segment, records): (&str, &[Record]),
         swarm: &mut dyn Swarm,
         now_nanos: i64,
         held: &mut BTreeSet<String>,
     ) -> io::Result<()> {
-        let records = &self.spool.read(segment)?;
         let all_tables = records.iter().flat_map(|it| it.batch.tables.iter().cloned());
         self.waiting.insert(segment.to_owned(), all_tables.collect());
         let mut plan = self.plan(segment, records)?;
         let (mut refusals, mut is_saved) = (BTreeMap::<String, usize>::new(), false);
+        let mut all_set_aside = Ok(());
         loop {
             let (mut places, mut requests) = (Vec::new(), Vec::new());
             let wave = next_wave(&plan.parcels, held);
@@ -175,7 +191,13 @@ impl<'a> Drain<'a> {
                         Outcome::Refused(why) | Outcome::Hopeless(why) | Outcome::KeyTaken(why),
                         _,
                     ) => {
-                        self.set_aside(&parcel.name(segment), &request, &request.body, &why)?;
+                        let name = parcel.name(segment);
+                        // The card may be full, and only the other tables can make room.
+                        if let Err(error) = self.set_aside(&name, &request, &request.body, &why) {
+                            all_set_aside = Err(error);
+                            held.extend(parcel.tables.iter().cloned());
+                            successors.remove(&at);
+                        }
                     }
                 }
             }
@@ -193,7 +215,7 @@ impl<'a> Drain<'a> {
         }
         let tables = plan.parcels.into_iter().flat_map(|it| it.tables);
         self.waiting.insert(segment.to_owned(), tables.collect());
-        Ok(())
+        all_set_aside
     }
 
     /// The plan that was saved, or else a new one.

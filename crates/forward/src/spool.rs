@@ -196,7 +196,9 @@ impl Spool {
         let (mut bytes, mut arrivals) = (Vec::new(), Vec::new());
         for batch in batches {
             let mut reading = self.read_clock(state);
-            reading.uptime_nanos = reading.uptime_nanos.max(state.next_uptime_nanos);
+            let delay_nanos = (state.next_uptime_nanos - reading.uptime_nanos).max(0);
+            reading.uptime_nanos += delay_nanos;
+            reading.calendar_nanos += delay_nanos;
             let arrival =
                 Arrival { leap: state.leap, ..state.boots.arrival(reading, self.trusts_calendar) };
             let content = postcard::to_stdvec(&(arrival, &batch.bytes[..])).expect("it is data");
@@ -250,13 +252,21 @@ impl Spool {
 
     fn keep_reserve(&self, state: &mut State) -> io::Result<()> {
         if !state.has_reserve {
-            // Zeros would take no room on a file system that compresses.
-            let mut noise = vec![0; RESERVE_BYTES];
-            blake3::Hasher::new().finalize_xof().fill(&mut noise);
-            self.replace(RESERVE, &noise)?;
+            self.replace(RESERVE, &noise(RESERVE_BYTES))?;
             state.has_reserve = true;
         }
         Ok(())
+    }
+
+    /// Fails unless half the reserve's room is left for plans, without which nothing drains.
+    fn check_room_for_plans(&self, state: &State) -> io::Result<()> {
+        if state.has_reserve {
+            return Ok(());
+        }
+        let file = format!("{RESERVE}{UNFINISHED}");
+        self.disk.remove(&file)?;
+        let written = self.disk.write(&file, 0, &noise(RESERVE_BYTES / 2));
+        written.and(self.disk.remove(&file))
     }
 
     /// Notes that the store's clock now shows `nanos`.
@@ -369,7 +379,13 @@ impl Spool {
                 false => "a part of a segment is damaged, and the batches in it are lost",
             };
             let name = format!("{segment}-{}-damaged", span.start);
-            self.set_aside(&name, &bytes[span], reason, json!({}))?;
+            match self.set_aside(&name, &bytes[span], reason, json!({})) {
+                // Only draining the sound records can make room.
+                Err(error) if is_full(&error) => {
+                    tracing::error!("there is no room to set {name} aside: {reason}");
+                }
+                outcome => outcome?,
+            }
         }
         Ok(records)
     }
@@ -397,7 +413,9 @@ impl Spool {
             return self.disk.sync(SET_ASIDE);
         }
         let mut state = self.state.lock();
-        self.write(&mut state, &format!("{file}.body"), body)?;
+        let body_file = format!("{file}.body");
+        self.write(&mut state, &body_file, body)?;
+        self.check_room_for_plans(&state).inspect_err(|_| drop(self.disk.remove(&body_file)))?;
         self.write(&mut state, &format!("{file}{REASON}"), about.as_bytes())?;
         state.set_aside += 1;
         state.set_aside_bytes += (body.len() as u64).next_multiple_of(BLOCK_BYTES) + BLOCK_BYTES;
@@ -466,6 +484,13 @@ fn encode_note(file: &str, note: &impl Serialize) -> Vec<u8> {
     let first = frame::encode(file, 0, &content);
     let second = frame::encode(file, first.len(), &content);
     [first, second].concat()
+}
+
+/// Zeros would take no room on a file system that compresses.
+fn noise(bytes: usize) -> Vec<u8> {
+    let mut noise = vec![0; bytes];
+    blake3::Hasher::new().finalize_xof().fill(&mut noise);
+    noise
 }
 
 fn is_full(error: &io::Error) -> bool {

@@ -2,13 +2,16 @@
 
 import gzip
 import json
+import socket
 import subprocess
 import tempfile
 import threading
 import time
 import unittest
+from http.client import HTTPResponse
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
+from urllib.parse import urlsplit
 
 from cluster import CLUSTER, URLS, call, eventually, sql, token
 
@@ -17,7 +20,8 @@ NDJSON = {"Content-Type": "application/x-ndjson"}
 
 
 class Link(BaseHTTPRequestHandler):
-    """Its server's `state` is "up", "down", "portal", or "deaf", in which writes are applied but not answered."""
+    """Its server's `state` is "up", "down", "portal", "deaf", in which writes are applied but not answered,
+    or "cut", in which their last byte does not reach the node."""
 
     def do_GET(self) -> None:
         state, is_write = self.server.state, self.command == "POST" and self.path != "/v1/forwarders"
@@ -25,6 +29,8 @@ class Link(BaseHTTPRequestHandler):
         status, answer = 503, b""
         if state == "portal" and is_write:
             status, answer = 200, b"Please log in"
+        elif state == "cut" and is_write:
+            status, answer = self.break_off(body)
         elif state != "down":
             status, answer = call(URLS[0] + self.path, body or None, self.command, dict(self.headers))
         self.server.writes += is_write and state != "down"
@@ -35,6 +41,15 @@ class Link(BaseHTTPRequestHandler):
         self.wfile.write(answer)
 
     do_POST = do_GET
+
+    def break_off(self, body: bytes) -> tuple[int, bytes]:
+        head = "".join(f"{name}: {value}\r\n" for name, value in self.headers.items())
+        with socket.create_connection((urlsplit(URLS[0]).hostname, urlsplit(URLS[0]).port)) as node:
+            node.sendall(f"{self.requestline}\r\n{head}\r\n".encode() + body[:-1])
+            node.shutdown(socket.SHUT_WR)
+            answer = HTTPResponse(node)
+            answer.begin()
+            return answer.status, answer.read()
 
     def log_message(self, *_: object) -> None:
         pass
@@ -99,6 +114,17 @@ class Queue(unittest.TestCase):
         for table in "cjl":
             self.assertEqual(sql(f"SELECT count(*), sum(n) FROM {table}"), [(100, 4950)])
             self.assertLessEqual(json.loads(call(f"{URLS[0]}/v1/tables/{table}")[1])["version"], 2)
+
+    def test_an_upload_that_breaks_off_neither_doubles_a_batch_nor_sets_it_aside(self) -> None:
+        sql("CREATE TABLE cut (n INT)")
+        shed = Forwarder(self, "down")
+        for n in range(4):
+            shed.queue("/v1/tables/cut/rows", f"n\n{n}", CSV)
+        for state in "deaf", "cut":
+            shed.link.state, shed.link.writes = state, 0
+            eventually(lambda: shed.link.writes >= 2)
+        shed.drain()
+        self.assertEqual((sql("SELECT n FROM cut ORDER BY n"), shed.set_aside()), ([(0,), (1,), (2,), (3,)], {}))
 
     def test_lines_without_a_time_get_that_of_their_arrival(self) -> None:
         shed, sent = Forwarder(self, "down"), time.time()

@@ -25,6 +25,7 @@ pub(super) struct Machine {
     pub(super) is_dead: bool,
     /// This one fails, and the forwarder lives on.
     pub(super) failing_step: Option<usize>,
+    pub(super) unreadable_file: Option<String>,
     pub(super) capacity_bytes: usize,
     pub(super) now_nanos: i64,
     pub(super) calendar_error_nanos: i64,
@@ -63,6 +64,7 @@ impl Board {
             deaths: Vec::new(),
             is_dead: false,
             failing_step: None,
+            unreadable_file: None,
             capacity_bytes: usize::MAX,
             now_nanos: START_NANOS,
             calendar_error_nanos: 0,
@@ -151,6 +153,9 @@ impl Disk for Board {
     fn read(&self, file: &str) -> io::Result<Vec<u8>> {
         let mut machine = self.0.lock();
         machine.step()?;
+        if machine.unreadable_file.as_deref() == Some(file) {
+            return Err(io::Error::other("a bad block"));
+        }
         machine.content(file).cloned()
     }
 

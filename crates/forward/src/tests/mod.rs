@@ -305,3 +305,90 @@ fn batches_that_follow_damage_to_the_open_segment_still_drain() {
     shed.pass(&spool);
     assert_eq!((shed.table("a"), spool.backlog().set_aside), (vec!["2"], 1));
 }
+
+#[test]
+fn later_batches_wait_a_while_for_a_segment_that_cannot_be_read() {
+    for comes_back in [true, false] {
+        let mut shed = Shed::new(0);
+        add(&shed.start(), [rows("a", "1")]);
+        let spool = shed.start();
+        add(&spool, [rows("a", "2")]);
+        let first = shed.board.0.lock().names(".batches").remove(0);
+        shed.board.0.lock().unreadable_file = Some(first);
+        let mut drain = Drain::new(&spool);
+        drain.pass(&mut shed.nodes, true).unwrap_err();
+        match comes_back {
+            true => shed.board.0.lock().unreadable_file = None,
+            false => shed.wait(600 * SECOND_NANOS),
+        }
+        assert_eq!(drain.pass(&mut shed.nodes, true).is_ok(), comes_back);
+        assert_eq!(shed.table("a"), if comes_back { vec!["1", "2"] } else { vec!["2"] });
+    }
+}
+
+/// Starts a forwarder on a card that has no room beside its reserve, and lets it drain what it can.
+fn drain_full_card(shed: &mut Shed) -> Spool {
+    let (spool, used_bytes) = (shed.start(), shed.board.0.lock().used_bytes());
+    shed.board.0.lock().capacity_bytes = used_bytes;
+    let mut drain = Drain::new(&spool);
+    (0..3).for_each(|_| drop(drain.pass(&mut shed.nodes, true)));
+    spool
+}
+
+#[test]
+fn a_refused_batch_for_which_the_card_has_no_room_holds_up_no_other_table() {
+    // Some of these would just fit into the reserve, and leave no room for a plan.
+    for less_bytes in (0..1_500).step_by(50) {
+        let (mut shed, bad) =
+            (Shed::new(0), "bad".to_owned() + &"x".repeat((1 << 20) - less_bytes));
+        add(&shed.start(), [rows("a", &bad), rows("b", "1")]);
+        add(&shed.start(), [rows("a", "1"), rows("b", "2")]);
+        let spool = drain_full_card(&mut shed);
+        assert_eq!((shed.table("a"), shed.table("b")), (vec![], vec!["1", "2"]), "{less_bytes}");
+
+        shed.board.0.lock().capacity_bytes = usize::MAX;
+        shed.pass(&spool);
+        assert_eq!((shed.table("a"), spool.backlog().set_aside), (vec!["1"], 1));
+    }
+}
+
+#[test]
+fn damage_for_which_the_card_has_no_room_holds_up_nothing() {
+    let mut shed = Shed::new(0);
+    add(&shed.start(), [rows("a", "1")]);
+    let segment = shed.board.0.lock().names(".batches").remove(0);
+    shed.board.0.lock().content(&segment).unwrap().extend(vec![0; 2 << 20]);
+    assert!(drain_full_card(&mut shed).is_empty());
+    assert_eq!(shed.table("a"), ["1"]);
+}
+
+#[test]
+fn after_a_leap_of_the_calendar_either_way_just_the_lines_with_wrong_times_are_set_aside() {
+    let minutes = |count: i64| count * 60 * SECOND_NANOS;
+    for error in [-DAY_NANOS, minutes(-5), minutes(5), DAY_NANOS] {
+        for (error_before, error_after) in [(error, 0), (0, error)] {
+            let mut shed = Shed::new(0);
+            shed.board.0.lock().calendar_error_nanos = error_before;
+            let spool = shed.start();
+            spool.learn_time(START_NANOS).unwrap();
+            shed.board.0.lock().calendar_error_nanos = error_after;
+            let times = [error_before, error_after].map(|it| ("x", Time::Given(START_NANOS + it)));
+            add(&spool, [points("t", &times)]);
+            shed.pass(&spool);
+            let case = format!("from {error_before} to {error_after}");
+            assert_eq!(shed.table("t"), [format!("x {START_NANOS}")], "{case}");
+            let aside = format!("# probably {START_NANOS}\nx {}\n", START_NANOS + error);
+            assert_eq!(shed.set_aside(".body"), [aside].into(), "{case}");
+        }
+    }
+}
+
+#[test]
+fn lines_that_a_trusted_calendar_dates_have_a_nanosecond_each() {
+    let mut shed = Shed::new(0);
+    let board = || Box::new(shed.board.clone());
+    let spool = Spool::open(board(), board(), 1 << 30, true, 0).unwrap();
+    add(&spool, (0..2).map(|_| points("t", &[("x", Time::OfArrival); 2])));
+    shed.pass(&spool);
+    assert_eq!(shed.table("t"), [0, 1, 2, 3].map(|it| format!("x {}", START_NANOS + it)));
+}

@@ -14,7 +14,7 @@ use serde::Deserialize;
 use serde_json::{Value, json};
 
 use super::{Ack, Answered, Client, Credentials, Failure, Forbidden, Nodes, at, send};
-use crate::media::{ARRIVED_HEADER, FIRST_SENT_HEADER, KEY_FORGOTTEN, REJECTED_HEADER};
+use crate::media::{ARRIVED_HEADER, BROKE_OFF, FIRST_SENT_HEADER, KEY_FORGOTTEN, REJECTED_HEADER};
 
 /// An answer that takes longer says too little of what time it is.
 const TIME_LIMIT: Duration = Duration::from_secs(3);
@@ -140,6 +140,6 @@ impl Uplink {
 fn refusal(error: &anyhow::Error) -> Option<(StatusCode, String)> {
     let error = error.downcast_ref().map_or(error, |Forbidden(error)| error);
     let Answered { status, message } = error.downcast_ref()?;
-    (status.is_client_error() && *status != StatusCode::TOO_MANY_REQUESTS)
-        .then(|| (*status, message.clone()))
+    let is_passing = *status == StatusCode::TOO_MANY_REQUESTS || message.starts_with(BROKE_OFF);
+    (status.is_client_error() && !is_passing).then(|| (*status, message.clone()))
 }

@@ -11,6 +11,7 @@ use bytes::Bytes;
 use futures::StreamExt;
 
 use super::error::{ApiError, Code};
+use crate::media::BROKE_OFF;
 use crate::server::Node;
 use crate::server::memory::{Memory, Reservation};
 
@@ -61,7 +62,7 @@ pub(super) async fn receive_into(
             return Ok((received.into(), reservation));
         };
         let chunk = chunk.map_err(|error| {
-            ApiError::new(Code::InvalidRequest, format!("the body broke off: {error}"))
+            ApiError::new(Code::InvalidRequest, format!("{BROKE_OFF}: {error}"))
         })?;
 
         // Only a body that was sent in chunks, with no length declared, can outgrow its buffer.
