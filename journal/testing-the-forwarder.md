@@ -19,7 +19,8 @@ It ran as a real process before real nodes on a directory bucket, with a proxy b
 
 ## What was mended
 
-Each has a test that fails without the fix.
+Each has a test that fails without the fix. The mended program went through the kills, the comparisons, the tmpfs and the clock's steps again.
+All 102 good batches then arrived from the full card. The refused ones stayed queued, since uncompressed they are nearly as large as the card.
 
 | bug | found by | fix |
 | --- | --- | --- |
