@@ -62,6 +62,9 @@ Nothing was listed until the last had ended. Each result was 50 to 370 kB of JSO
 Once three tasks in four have ended, the rest now get half as long again, and are then cancelled and posted anew. Results are compressed. Listing packs while the job goes on would waste no work,
 but a round would have to outlive the index that it began from. This has run only in the simulation. One pack is still made by one board.
 
+The two heights above were then not made at all, so a routine question took 133 requests where it had taken 72. One task of that job had returned no pack, and the lowest packs that are due go first.
+By reading, that one was tried again every minute and kept the others waiting. A group that has failed twice is now tried only when nothing else is due. We did not learn why it failed.
+
 ## What stands in the way
 
 - **Thirty requests.** The ledger of a busy table takes 17 to 19, the id two, and a small table nine. Five of each table's are witnesses of lost versions, which are promised. Level 0 is 8 files on average while it waits for a merge, and 9 more until that is committed.

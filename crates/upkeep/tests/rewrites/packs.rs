@@ -226,11 +226,14 @@ async fn the_swarm_packs_a_load_and_makes_no_pack_in_vain() {
     assert_eq!(parts(&store).len(), packed - tops.len());
 }
 
-/// It takes a minute over a pack, and a day over that of the table's first file.
-struct SlowOverTheFirst;
+/// It takes a minute over a pack. That of the table's first file takes it a day, or fails.
+enum TroubledByTheFirst {
+    Slow,
+    Failing,
+}
 
 #[async_trait]
-impl Maker for SlowOverTheFirst {
+impl Maker for TroubledByTheFirst {
     type Manifest = MadeFor;
     type Error = Error;
 
@@ -249,10 +252,32 @@ impl Maker for SlowOverTheFirst {
         parts: &mut PartUploader,
     ) -> Result<MadeFor> {
         let first = &snapshot.files().next().unwrap().key;
-        let is_slow = members.iter().any(|it| matches!(it, Member::File(key) if key == first));
-        sleep(seconds(if is_slow { 86_400 } else { 60 })).await;
+        let has_first = members.iter().any(|it| matches!(it, Member::File(key) if key == first));
+        match (self, has_first) {
+            (_, false) => sleep(seconds(60)).await,
+            (Self::Slow, true) => sleep(seconds(86_400)).await,
+            (Self::Failing, true) => return Err(Error::internal("it cannot be packed")),
+        }
         Blanks::<0>.merge(snapshot, members, parts).await
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_pack_that_keeps_failing_holds_up_only_those_above_it() {
+    let (store, nodes) = farm(0, Profile::near(), 1, SENSOR_DATA).await;
+    for file in 0..16 {
+        nodes[0].write(&rows(file..file + 1)).await;
+    }
+    let (Node { member, tables, .. }, pace) = (&nodes[0], Pace { fan_in: 2, ..Pace::default() });
+    let maker = TroubledByTheFirst::Failing;
+    let packer = Packer::new(tables.clone(), member.bucket().clone(), maker, pace);
+    for _ in 0..12 {
+        sleep(seconds(60)).await;
+        packer.tend(&readings()).await.unwrap();
+    }
+    let snapshot = nodes[0].snapshot().await;
+    let packs = Packs::<MadeFor>::new(store.connect().0, pace).of(vec![&snapshot]).await;
+    assert!(packs[&readings()].0.iter().any(|it| it.file_count() > 2));
 }
 
 #[tokio::test(start_paused = true)]
@@ -270,7 +295,7 @@ async fn the_packs_of_a_job_are_listed_without_waiting_for_a_straggler() {
         let config = MemberConfig { site: "shed".into(), heartbeat };
         let member = apiary_swarm::Member::join(bucket.clone(), config);
         let tables = Tables::new(member.clone());
-        let packer = Packer::new(tables.clone(), bucket.clone(), SlowOverTheFirst, pace);
+        let packer = Packer::new(tables.clone(), bucket.clone(), TroubledByTheFirst::Slow, pace);
         let merger = Merger::new(tables, bucket, MEMORY_BYTES, 4);
         let runners = BTreeMap::from([(Kind::Upkeep, packer.runner(merger.clone()))]);
         let jobs = Jobs::start(member.clone(), 4, runners);

@@ -4,6 +4,7 @@
 //! It then sees to the [open packs](super::open). While a table has those, [rounds in between](open_rounds) do only that.
 //! Two nodes that do this at once overwrite each other's index. The loser's packs are then garbage.
 
+mod failures;
 mod open_rounds;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -17,6 +18,7 @@ use apiary_table::{DataFile, Snapshot, TableName, Tables};
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 
+use self::failures::Failures;
 use self::open_rounds::{BETWEEN_OPEN_ROUNDS, Desk};
 use super::closed::{Closer, Views};
 use super::making::{Backlog, Maker, PackKind, UpkeepRunner, Workshop};
@@ -61,6 +63,7 @@ pub struct Packer<K: Maker> {
     sweeper: Sweeper,
     closer: Closer,
     renewer: Renewer,
+    failures: Failures,
     /// From making open packs.
     rests: Rests<(TableName, PackKind)>,
     large_indexes: Mutex<BTreeMap<TableName, KeptIndex<K::Manifest>>>,
@@ -111,6 +114,7 @@ impl<K: Maker> Packer<K> {
             compaction: None,
             pace,
             renewer: Renewer::default(),
+            failures: Failures::default(),
             rests: Rests::default(),
             large_indexes: Mutex::default(),
             desks: Mutex::default(),
@@ -282,6 +286,8 @@ impl<K: Maker> Packer<K> {
             if let Some(pack) = pack {
                 let members = row.drain(group.clone()).collect();
                 row.insert(group.start, Member::from(Pack { members, ..pack }));
+            } else if is_idle {
+                self.failures.note(self.workshop.bucket.env(), &row[group]);
             }
         }
         let renewal = match is_idle {
@@ -312,11 +318,20 @@ impl<K: Maker> Packer<K> {
             let age = snapshot.file(key).map(|file| self.age(file.uploaded_ms()));
             age >= Some(self.pace.rest) && !passing.contains(key)
         };
-        let mut ready = by_height.into_iter().map(|mut groups| {
+        let ready = by_height.into_iter().map(|mut groups| {
             groups.retain(|group| row[group.clone()].iter().flat_map(Member::files).all(will_stay));
             groups
         });
-        (ready.find(|groups| !groups.is_empty()).unwrap_or_default(), is_any_due)
+        // Those that keep failing are still tried, once nothing else is due.
+        let (env, mut lowest) = (self.workshop.bucket.env(), None);
+        for mut groups in ready.filter(|groups| !groups.is_empty()) {
+            lowest.get_or_insert_with(|| groups.clone());
+            groups.retain(|group| !self.failures.keep_failing(env, &row[group.clone()]));
+            if !groups.is_empty() {
+                return (groups, is_any_due);
+            }
+        }
+        (lowest.unwrap_or_default(), is_any_due)
     }
 
     /// The [`groups`] of `row` for each height, from the lowest.
