@@ -62,8 +62,9 @@ Nothing was listed until the last had ended. Each result was 50 to 370 kB of JSO
 Once three tasks in four have ended, the rest now get half as long again, and are then cancelled and posted anew. Results are compressed. Listing packs while the job goes on would waste no work,
 but a round would have to outlive the index that it began from. This has run only in the simulation. One pack is still made by one board.
 
-The two heights above were then not made at all, so a routine question took 133 requests where it had taken 72. One task of that job had returned no pack, and the lowest packs that are due go first.
-By reading, that one was tried again every minute and kept the others waiting. A group that has failed twice is now tried only when nothing else is due. We did not learn why it failed.
+A quarter of an hour later the two heights above had not been begun, so a routine question took 133 requests where it had taken 72. Two tasks had failed for want of memory, and the lowest packs that are due go first.
+By the logs' times, the tending board made those two by itself, for ten minutes, and one failed again. Such leftovers now go in one job with the packs of the next height that do not need them.
+We first guessed that one was failing every minute, and c4a3d17c passed over a group that had failed twice. The logs had only three failures.
 
 ## What stands in the way
 

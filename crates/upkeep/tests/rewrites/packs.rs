@@ -309,7 +309,7 @@ async fn the_packs_of_a_job_are_listed_without_waiting_for_a_straggler() {
     assert_eq!(round.expect("it waits for the straggler").unwrap().at_latest, Some(seconds(0)));
     let packs = Packs::<MadeFor>::new(store.connect().0, pace).of(vec![&snapshot]).await;
     assert_eq!(packs[&readings()].0.len(), due - 1);
-    assert_eq!(packers[0].pending(&snapshot).await.unwrap(), 1);
+    assert!(packers[0].pending(&snapshot).await.unwrap() > 0);
 }
 
 #[tokio::test(start_paused = true)]

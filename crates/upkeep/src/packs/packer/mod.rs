@@ -1,10 +1,9 @@
 //! Deciding which packs to make, and deleting those that no longer hold, as a task of upkeep.
 //!
-//! Each round makes packs of one height, the lowest that has any due. A backlog is shared with the swarm.
+//! Each round makes the lowest packs that are due, and higher ones too if those are only a few leftovers. A backlog is shared with the swarm.
 //! It then sees to the [open packs](super::open). While a table has those, [rounds in between](open_rounds) do only that.
 //! Two nodes that do this at once overwrite each other's index. The loser's packs are then garbage.
 
-mod failures;
 mod open_rounds;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -18,7 +17,6 @@ use apiary_table::{DataFile, Snapshot, TableName, Tables};
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 
-use self::failures::Failures;
 use self::open_rounds::{BETWEEN_OPEN_ROUNDS, Desk};
 use super::closed::{Closer, Views};
 use super::making::{Backlog, Maker, PackKind, UpkeepRunner, Workshop};
@@ -63,7 +61,6 @@ pub struct Packer<K: Maker> {
     sweeper: Sweeper,
     closer: Closer,
     renewer: Renewer,
-    failures: Failures,
     /// From making open packs.
     rests: Rests<(TableName, PackKind)>,
     large_indexes: Mutex<BTreeMap<TableName, KeptIndex<K::Manifest>>>,
@@ -114,7 +111,6 @@ impl<K: Maker> Packer<K> {
             compaction: None,
             pace,
             renewer: Renewer::default(),
-            failures: Failures::default(),
             rests: Rests::default(),
             large_indexes: Mutex::default(),
             desks: Mutex::default(),
@@ -286,8 +282,6 @@ impl<K: Maker> Packer<K> {
             if let Some(pack) = pack {
                 let members = row.drain(group.clone()).collect();
                 row.insert(group.start, Member::from(Pack { members, ..pack }));
-            } else if is_idle {
-                self.failures.note(self.workshop.bucket.env(), &row[group]);
             }
         }
         let renewal = match is_idle {
@@ -318,20 +312,20 @@ impl<K: Maker> Packer<K> {
             let age = snapshot.file(key).map(|file| self.age(file.uploaded_ms()));
             age >= Some(self.pace.rest) && !passing.contains(key)
         };
-        let ready = by_height.into_iter().map(|mut groups| {
-            groups.retain(|group| row[group.clone()].iter().flat_map(Member::files).all(will_stay));
-            groups
-        });
-        // Those that keep failing are still tried, once nothing else is due.
-        let (env, mut lowest) = (self.workshop.bucket.env(), None);
-        for mut groups in ready.filter(|groups| !groups.is_empty()) {
-            lowest.get_or_insert_with(|| groups.clone());
-            groups.retain(|group| !self.failures.keep_failing(env, &row[group.clone()]));
-            if !groups.is_empty() {
-                return (groups, is_any_due);
+        let mut due = Vec::<Range<usize>>::new();
+        for mut groups in by_height {
+            groups.retain(|group| {
+                due.iter().all(|lower| lower.end <= group.start || group.end <= lower.start)
+                    && row[group.clone()].iter().flat_map(Member::files).all(will_stay)
+            });
+            // A few that are slow or keep failing must not hold up a whole height. Among many low ones, high ones would be stragglers.
+            if groups.len() < due.len() {
+                break;
             }
+            due.extend(groups);
         }
-        (lowest.unwrap_or_default(), is_any_due)
+        due.sort_by_key(|group| group.start);
+        (due, is_any_due)
     }
 
     /// The [`groups`] of `row` for each height, from the lowest.
