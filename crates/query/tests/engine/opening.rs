@@ -117,9 +117,11 @@ async fn on_a_distant_store_a_file_that_alone_would_take_a_round_for_its_footer_
         let first_read = async {
             while !next(&reader, &mut reads).await.contains("/data/") {}
             reader.link.heal();
+            watch(&reader, |_| false)
         };
         let ask = reader.ask("SELECT count(x) FROM t WHERE x * x < 2");
-        assert_eq!(tokio::join!(ask, first_read).0.unwrap(), [rows.to_string()]);
+        let (answer, mut reads) = tokio::join!(ask, first_read);
+        assert_eq!(answer.unwrap(), [rows.to_string()]);
         let mut later = std::iter::from_fn(|| reads.try_recv().ok());
         assert_eq!(later.any(|it| it.contains("/data/")), !is_whole, "{rows} rows");
     }
