@@ -1,6 +1,6 @@
 //! Deciding which packs to make, and deleting those that no longer hold, as a task of upkeep.
 //!
-//! Each round makes packs of one height, the lowest that has any due. A backlog is shared with the swarm.
+//! Each round makes the lowest packs that are due, and higher ones too if those are only a few leftovers. A backlog is shared with the swarm.
 //! It then sees to the [open packs](super::open). While a table has those, [rounds in between](open_rounds) do only that.
 //! Two nodes that do this at once overwrite each other's index. The loser's packs are then garbage.
 
@@ -312,11 +312,20 @@ impl<K: Maker> Packer<K> {
             let age = snapshot.file(key).map(|file| self.age(file.uploaded_ms()));
             age >= Some(self.pace.rest) && !passing.contains(key)
         };
-        let mut ready = by_height.into_iter().map(|mut groups| {
-            groups.retain(|group| row[group.clone()].iter().flat_map(Member::files).all(will_stay));
-            groups
-        });
-        (ready.find(|groups| !groups.is_empty()).unwrap_or_default(), is_any_due)
+        let mut due = Vec::<Range<usize>>::new();
+        for mut groups in by_height {
+            groups.retain(|group| {
+                due.iter().all(|lower| lower.end <= group.start || group.end <= lower.start)
+                    && row[group.clone()].iter().flat_map(Member::files).all(will_stay)
+            });
+            // A few that are slow or keep failing must not hold up a whole height. Among many low ones, high ones would be stragglers.
+            if groups.len() < due.len() {
+                break;
+            }
+            due.extend(groups);
+        }
+        due.sort_by_key(|group| group.start);
+        (due, is_any_due)
     }
 
     /// The [`groups`] of `row` for each height, from the lowest.
