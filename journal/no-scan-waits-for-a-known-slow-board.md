@@ -17,7 +17,7 @@ The old code then behaves as the farm did: tasks end at 2.7, 4.1 and 8.0 s, wher
 | holders look before they begin a part | 3.8 | 7.8 | 5.0 | 8.8 | 20,600 | 1 | 71 |
 | parts are dealt 1.3 s sooner | 3.7 | 7.7 | 4.9 | 8.6 | 21,400 | 2 | 69 |
 | the reader fetches an eased holder's part at full speed | 3.6 | 6.6 | 3.9 | 7.7 | 20,400 | 23 | 76 |
-FINAL
+| as built: parts are dealt 1 s sooner, and boards are judged as below (10 scans) | 3.8 | 6.6 | 3.6 | 7.6 | 19,800 | 19 | 103 |
 
 | other scenarios, before and after | wait, s |
 | --- | --- |

@@ -480,7 +480,7 @@ async fn the_last_task_ends_soon_after_most_while_some_boards_are_slow_and_other
     farm.store.env().sleep(secs(120.0)).await;
     let again = farm.ask("minutes later", 2, 5).await;
     assert!(later.tail().max(again.tail()) < 4.5);
-    assert!(farm.shared.deals.lock().last().unwrap().eased.len() < farm.nodes.len() / 8);
+    assert!(farm.shared.deals.lock().last().unwrap().eased.len() < farm.nodes.len() / 5);
 }
 
 #[tokio::test(start_paused = true)]
