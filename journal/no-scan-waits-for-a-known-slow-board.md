@@ -19,6 +19,9 @@ The old code then behaves as the farm did: tasks end at 2.7, 4.1 and 8.0 s, wher
 | the reader fetches an eased holder's part at full speed | 3.6 | 6.6 | 3.9 | 7.7 | 20,400 | 23 | 76 |
 | as built: parts are dealt 1 s sooner, and boards are judged as below (10 scans) | 3.8 | 6.6 | 3.6 | 7.6 | 19,800 | 19 | 103 |
 
+Minutes later, once easings have begun to run out, the wait was 9.6 s before and is 8.4, with a tail of 4.6 s and 145 boards eased. The less sensitive rule of bb94eeaa gave 8.3 s, 3.7 s and 74 there.
+So in the simulation the built rule eases too many, and it rests on the farm's records alone. `SLOW_AMONG_MANY` and `GOOD_SCANS_TO_CLEAR` are what to try on the farm.
+
 | other scenarios, before and after | wait, s |
 | --- | --- |
 | no work, from the posting: the posting goes 0.4 s first | 2.5, 2.1 |
