@@ -49,9 +49,6 @@ use super::{
 /// sorted by an operator that can spill.
 const MAX_OVERLAP_BYTES: u64 = 128 << 20;
 
-/// Series are uneven, so those that a filter names are taken to have at least one row in this many.
-const MOST_NAMED_ONE_IN: u64 = 8;
-
 /// A row group of a tidy file may hold several slices of time if it has no more rows than this.
 const SMALL_ROW_GROUP_ROWS: u64 = 64 * 1024;
 
@@ -164,11 +161,7 @@ impl ScanExec {
             return false;
         }
         let rows = most_parquet_at_one_instant(&self.files, |_| 1);
-        // The rows of other series are left out as they are decoded.
-        let named_one_in = || effort_rows(&self.files) / self.rows_of_named_series().max(1);
-        let bytes = rows * estimate::row_bytes(self.columns()) as u64;
-        bytes <= MAX_OVERLAP_BYTES
-            || bytes / named_one_in().clamp(1, MOST_NAMED_ONE_IN) <= MAX_OVERLAP_BYTES
+        rows * estimate::row_bytes(self.columns()) as u64 <= MAX_OVERLAP_BYTES
             || has_tiles && rows * super::Share::STORED as u64 <= effort_rows(&self.files)
     }
 
