@@ -32,20 +32,30 @@ All 102 good batches then arrived from the full card. The refused ones stayed qu
 
 ## Left open
 
-All four were reproduced, and are in [the known issues](../docs/known-issues.md).
+All four were reproduced, and are in [the known issues](../docs/known-issues.md). The first three have tests that are expected to fail.
 
-**A token that may only add can replace a value that is still queued.** Within one write the last value wins, whatever the token, and gathering makes one write of many.
-A node would have kept the first and rejected the second. Two cures in the forwarder were weighed, and neither was built.
-Cutting a parcel at each repeated point gives a sender that repeats points one commit for each batch, and the backlog grows without end.
-Sending the repeats in a second request reorders lines under a primary key that has fewer columns than the tags.
-Neither helps rows, whose key the forwarder does not know. The cure is in the table: a write that knows where its batches end, and treats the earlier ones as stored.
+**A token that may only add can replace a value that is still queued, under a primary key.** Within one write the last value wins, whatever the token, and gathering makes one write of many.
+A node would have kept the first and rejected the second. For points this has since been mended: a parcel ends before a batch that has a different line for one of its points.
+
+| option | |
+| --- | --- |
+| Cut at each repeated point | A sender whose batches overlap gets one commit for each, and the backlog may grow without end. |
+| Send the repeats in a second request | It reorders lines under a primary key that has fewer columns than the tags. |
+| **Cut only where the line differs** | 2,160 batches that send each line three times, with one correction among them, take 2 requests. A sender that corrects something in every batch still pays a commit for each. |
+
+The cut is made when a parcel's turn comes, so the plan stays short. It holds two hashes for each point of one parcel: by arithmetic under 7 MiB for the shortest lines, and 2 for a shed's. The peak was not measured again.
+The forwarder knows no table's key or types, so this does not help rows, or lines that only those make one. Sending all rows singly would, at a commit for each batch.
+The cure is in the table: a write that knows where its batches end, and treats the earlier ones as stored.
 
 **Lines that a sender sends again undo a correction made in between,** with `--may-replace`. A node knows a repeat by its exact lines, which gathering hides.
 The forwarder would have to remember a day of digests. A sender's own `Idempotency-Key` avoids it.
+Digests are not enough, either. A node lets a repeat change no value, but does put back points that were deleted, so dropping it would lose readings that are sent again after a `DELETE`.
+It would have to go as a request that may only add, which a sender cannot yet ask of a node.
 
 **`key_retention` is raised after the key was dropped:** 2 rows became 4. It takes a lost reply, a busy table, and an outage already longer than the old value. But raising it then is a natural thing to do.
 Reading the old value from the table's history does not work, since that lasts a day by default, as the keys do. Nor does the date of the oldest run of keys, which merging renews.
 The ledger should record the date of the newest run that it has dropped, and the node judge by that alone. That changes what is stored.
+Or a node could tell the forwarder the table's retention before a parcel is first sent, and later judge by the lesser of that and the present one. That needs a new header, and misses a value that is lowered and raised again. Neither is built.
 
 **A sender's retry comes over 256 keys late, and then waits out `key_retention`:** one row became two. This is far less likely, since senders retry within seconds, and 256 keyed batches take three minutes to drain.
 A longer list only moves the limit, and is written whole for each key. Setting aside all keyed batches that waited so long would cost far more readings than it saves.

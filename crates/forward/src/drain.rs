@@ -137,6 +137,13 @@ impl<'a> Drain<'a> {
         let mut all_set_aside = Ok(());
         loop {
             let (mut places, mut requests) = (Vec::new(), Vec::new());
+            // Not when the plan is made, since it is saved for each wave and could then have thousands of parcels.
+            for at in next_wave(&plan.parcels, held).into_iter().rev() {
+                if let Some(parts) = plan.parcels[at].cut_at_correction(records) {
+                    plan.parcels.splice(at..=at, parts);
+                    is_saved = false;
+                }
+            }
             let wave = next_wave(&plan.parcels, held);
             if wave.is_empty() {
                 break;

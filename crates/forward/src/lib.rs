@@ -5,6 +5,7 @@
 //! the segments in order:
 //!
 //! 1. It closes the segment, and cuts it into *parcels*: runs of one table's batches that can go as one request.
+//!    When its turn comes, a parcel is cut again before the first batch that corrects one of its points.
 //! 2. It saves that *plan*, with the time at which each parcel is first sent, before it sends one. A parcel's key
 //!    and body follow from the segment and the plan, so after any crash the very same request is made again.
 //! 3. A parcel that is refused is halved, and the plan is saved again before either half is sent. One batch that
@@ -17,6 +18,7 @@
 
 mod batch;
 mod clock;
+mod corrections;
 mod disk;
 mod drain;
 mod frame;

@@ -5,6 +5,7 @@ use std::io::Write;
 
 use serde::{Deserialize, Serialize};
 
+use crate::corrections::Gathered;
 use crate::spool::Record;
 use crate::{Body, Points, Request, Time};
 
@@ -73,10 +74,33 @@ impl Parcel {
         between.filter(|it| it.batch.tables.contains(&self.tables[0]))
     }
 
+    /// What `record` has for this parcel's table, if it has lines.
+    fn points_in<'a>(&self, record: &'a Record) -> impl Iterator<Item = &'a Points> {
+        let tables = match &record.batch.body {
+            Body::Points(tables) => &tables[..],
+            _ => &[],
+        };
+        record.batch.tables.iter().zip(tables).filter(|it| *it.0 == self.tables[0]).map(|it| it.1)
+    }
+
     /// Two that have never been sent, if it has more than one batch.
     pub(crate) fn halves(&self, records: &[Record]) -> Option<[Parcel; 2]> {
+        self.cut(records, self.members(records).count() / 2)
+    }
+
+    /// The batches before the first that corrects one of them, and the rest. One that has been sent stays as it is.
+    pub(crate) fn cut_at_correction(&self, records: &[Record]) -> Option<[Parcel; 2]> {
+        if self.first_sent_nanos.is_some() || self.first == self.last {
+            return None;
+        }
+        let mut gathered = Gathered::default();
+        let count = self.members(records).position(|it| !gathered.admit(self.points_in(it)))?;
+        self.cut(records, count)
+    }
+
+    fn cut(&self, records: &[Record], count: usize) -> Option<[Parcel; 2]> {
         let places = Vec::from_iter(self.members(records).map(|it| it.place));
-        let (early, late) = places.split_at(places.len() / 2);
+        let (early, late) = places.split_at(count);
         let of = |places: &[usize]| {
             let (first, last) = (*places.first()?, *places.last()?);
             Some(Parcel { tables: self.tables.clone(), first, last, first_sent_nanos: None })
@@ -108,9 +132,8 @@ impl Parcel {
         for record in self.members(records) {
             let body = &mut request.body;
             match &record.batch.body {
-                Body::Points(tables) => {
-                    let named = record.batch.tables.iter().zip(tables);
-                    for (_, points) in named.filter(|it| *it.0 == self.tables[0]) {
+                Body::Points(_) => {
+                    for points in self.points_in(record) {
                         write_points(points, record, booted_nanos, body, &mut withheld);
                     }
                 }

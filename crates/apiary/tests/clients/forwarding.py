@@ -197,6 +197,29 @@ class Queue(unittest.TestCase):
         self.assertEqual(send(lines, "busy n=9i 1000\nbusy n=3i 2000", long_ago), 204)
         self.assertEqual(sql("SELECT n FROM busy WHERE n > 0 ORDER BY n"), [(1,), (2,), (3,)])
 
+    @unittest.expectedFailure
+    def test_lines_that_are_sent_again_through_a_forwarder_undo_no_correction(self) -> None:
+        shed = Forwarder(self)
+        for value in 50, 5, 50:
+            shed.queue("/api/v2/write", f"again mm={value}i 1782907200000000000")
+            shed.drain()
+        self.assertEqual(sql("SELECT mm FROM again"), [(5,)])
+
+    @unittest.expectedFailure
+    def test_raising_key_retention_doubles_no_rows_that_are_in_doubt(self) -> None:
+        sql("CREATE TABLE raised (n INT) WITH (key_retention = '1 second')")
+        shed = Forwarder(self, "deaf")
+        shed.queue("/v1/tables/raised/rows", "n\n1", CSV)
+        eventually(lambda: shed.link.writes >= 1)
+        shed.link.state = "down"
+        for turn in range(2):
+            for n in range(150):
+                call(f"{URLS[0]}/v1/tables/raised/rows", b"n\n0", headers=CSV | {"Idempotency-Key": f"{turn}-{n}"})
+            time.sleep(2 - 2 * turn)
+        sql("ALTER TABLE raised SET (key_retention = '1 day')")
+        shed.drain()
+        self.assertEqual(sql("SELECT count(*) FROM raised WHERE n = 1"), [(1,)])
+
 
 def forwarders() -> list[dict]:
     return json.loads(call(f"{URLS[0]}/v1/forwarders")[1])["forwarders"]
@@ -227,3 +250,19 @@ class Tokens(unittest.TestCase):
         shed.drain()
         answer = call(f"{URLS[0]}/v1/sql", b'{"sql": "SELECT n FROM t"}', headers=shed.headers)[1]
         self.assertEqual((json.loads(answer), shed.set_aside()), ([{"n": 1}], {}))
+
+    @unittest.expectedFailure
+    def test_with_a_token_that_only_adds_no_queued_row_is_replaced_under_its_key(self) -> None:
+        admin = {"Authorization": f"Bearer {token('create', 'owner', '--scope', 'admin')}"}
+        adder = token("create", "adder", "--scope", "write")
+
+        def ask(text: str) -> tuple[int, bytes]:
+            return call(f"{URLS[0]}/v1/sql", json.dumps({"sql": text}).encode(), headers=admin)
+
+        eventually(lambda: ask("CREATE TABLE keyed (k INT PRIMARY KEY, n INT)")[0] == 200)
+        shed = Forwarder(self, "down", "--token", adder)
+        shed.headers = {"Authorization": f"Bearer {adder}"}
+        for n in 1, 2:
+            shed.queue("/v1/tables/keyed/rows", f"k,n\n0,{n}", CSV)
+        shed.drain()
+        self.assertEqual(json.loads(ask("SELECT n FROM keyed")[1]), [{"n": 1}])

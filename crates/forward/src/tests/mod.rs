@@ -392,3 +392,59 @@ fn lines_that_a_trusted_calendar_dates_have_a_nanosecond_each() {
     shed.pass(&spool);
     assert_eq!(shed.table("t"), [0, 1, 2, 3].map(|it| format!("x {}", START_NANOS + it)));
 }
+
+/// A batch of lines that all have the time `START_NANOS + nanos`.
+fn lines_at(nanos: i64, lines: &[&str]) -> Packed {
+    points("t", &Vec::from_iter(lines.iter().map(|&it| (it, Time::Given(START_NANOS + nanos)))))
+}
+
+#[test]
+fn a_batch_shares_no_write_with_one_that_it_corrects() {
+    for (first, (nanos, second), writes) in [
+        (&["t,a=1,b=2 v=1"][..], (0, "t,a=1,b=2 v=2"), 2),
+        (&["t,a=1,b=2 v=1"], (0, "  T,b=2,A=1 v=2"), 2),
+        (&["t v=1"], (0, "t v=2"), 2),
+        (&[r"t,a=x\ y\,z,b=2 v=1"], (0, r"t,b=2,a=x\ y\,z v=2"), 2),
+        (&["t v=1", "t v=2"], (0, "t v=1"), 2),
+        (&["t v=2", "t v=1"], (0, "t v=2"), 2),
+        (&["t,a=1 v=1"], (0, "t,a=1 v=1"), 1),
+        (&["t,a=1 v=1"], (1, "t,a=1 v=2"), 1),
+        (&["t,a=1,b=2 v=1"], (0, "t,a=2,b=1 v=2"), 1),
+        (&[r"t,a=x\ y v=1"], (0, r"t,a=x\ z v=2"), 1),
+    ] {
+        let mut shed = Shed::new(0);
+        let spool = shed.start();
+        add(&spool, [lines_at(0, first), lines_at(9, &["t v=0"]), lines_at(nanos, &[second])]);
+        shed.pass(&spool);
+        assert_eq!(shed.nodes.writes.len(), writes, "{first:?}, then {second}");
+        assert_eq!(shed.table("t").len(), first.len() + 2);
+    }
+}
+
+#[test]
+fn six_hours_of_repeats_take_one_write_and_a_correction_one_more() {
+    let mut shed = Shed::new(0);
+    let spool = shed.start();
+    let repeats = |from: i64| (from..from + 1_080).map(|it| lines_at(it / 3, &["t,a=1 v=1"]));
+    add(&spool, repeats(0).chain([lines_at(0, &["t,a=1 v=2"])]).chain(repeats(1_080)));
+    shed.pass(&spool);
+    let counts = Vec::from_iter(shed.nodes.writes.iter().map(|it| it.lines().count()));
+    assert_eq!(counts, [1_080, 1_081]);
+}
+
+#[test]
+fn corrections_stay_apart_and_in_order_through_a_power_cut_at_any_step() {
+    let lines = ["t v=1", "t v=2", "t v=3"];
+    for step in 0..80 {
+        let mut shed = Shed::new(step as u64);
+        let spool = shed.start();
+        add(&spool, lines.map(|it| lines_at(0, &[it])));
+        let steps = shed.board.0.lock().steps;
+        shed.board.0.lock().deaths = vec![steps + step];
+        let _ = Drain::new(&spool).pass(&mut shed.nodes, true);
+        shed.board.0.lock().deaths.clear();
+        shed.board.0.lock().cut_power();
+        shed.pass(&shed.start());
+        assert_eq!(shed.nodes.writes, lines.map(|it| format!("{it} {START_NANOS}\n")), "{step}");
+    }
+}

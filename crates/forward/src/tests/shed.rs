@@ -24,6 +24,8 @@ pub(super) struct Nodes {
     pub(super) requests: usize,
     /// A line that is applied twice is here twice.
     pub(super) tables: BTreeMap<String, Vec<String>>,
+    /// The body of each request that was applied.
+    pub(super) writes: Vec<String>,
     keys: BTreeMap<(String, String), (Vec<u8>, i64)>,
 }
 
@@ -47,6 +49,7 @@ impl Nodes {
             }
             None => {
                 self.keys.insert(key, (request.body.clone(), now));
+                self.writes.push(text.to_owned());
                 self.tables.entry(table).or_default().extend(text.lines().map(str::to_owned));
                 Outcome::Committed
             }
@@ -96,6 +99,7 @@ impl Shed {
             clock_error_nanos: 0,
             requests: 0,
             tables: BTreeMap::new(),
+            writes: Vec::new(),
             keys: BTreeMap::new(),
         };
         Shed { board, nodes, limit_bytes: 1 << 30 }
