@@ -1,12 +1,12 @@
 //! DELETE, beside writers and compaction.
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicI64;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicI64, AtomicUsize};
 
 use apiary_bucket::Verb;
 use apiary_bucket::sim::Profile;
-use apiary_table::{Ack, Condition, Error, ErrorKind, Result};
+use apiary_table::{Ack, Condition, Error, ErrorKind, Result, Snapshot};
 use tokio::time::{sleep, timeout};
 
 use crate::audit::Audit;
@@ -141,12 +141,29 @@ async fn deletes_without_end_do_not_starve_a_slow_compaction() {
     assert!(audit.removed.len() > 20, "the DELETEs starved in turn");
 }
 
+/// A DELETE reserves its files once it has planned again twice, so this many attempts go unprotected.
+const OPEN_ATTEMPTS: usize = 3;
+
 /// Deletes every fifth row. As with `now()` or a subquery, each version gives it a new condition, and
-/// each attempt takes longer than upkeep usually waits.
+/// each attempt takes longer than upkeep usually waits. Every attempt that can be overtaken is, even where the one
+/// node that does upkeep is last in line, and steps in only after minutes.
 async fn delete_slowly(node: &Node) -> Result<Ack> {
+    let attempts = AtomicUsize::new(0);
+    let snapshot_that = async |is_wanted: &dyn Fn(&Snapshot) -> bool| loop {
+        match node.snapshot().await {
+            snapshot if is_wanted(&snapshot) => break snapshot,
+            _ => sleep(seconds(1)).await,
+        }
+    };
     let plan = || async {
-        let snapshot = node.snapshot().await;
+        let attempt = attempts.fetch_add(1, Relaxed);
+        // Just after a merge there is no file that upkeep wants.
+        let snapshot =
+            snapshot_that(&|it| it.files().any(|file| file.committed_by_ms().is_none())).await;
         sleep(seconds(200)).await;
+        if attempt < OPEN_ATTEMPTS {
+            snapshot_that(&|it| snapshot.files().any(|file| it.file(&file.key).is_none())).await;
+        }
         Ok::<_, Error>((snapshot, Arc::new(WhereId(|id| id % 5 == 0)) as Arc<dyn Condition>))
     };
     node.tables.delete_as_planned(plan().await?, plan, None, 1 << 20).await
