@@ -3,7 +3,7 @@
 //! A statement is stopped by dropping it, which ends its work on this node and any job that has no id. That is done only
 //! while none of its commit requests can be applied, and none is sent afterwards. So one that is told that it was
 //! stopped has applied nothing, and one that is committing runs to its end. If it has a `query_id`, that is then
-//! cancelled on its record, for the sake of other nodes that have been sent it.
+//! cancelled on its record, for the sake of other nodes that have been sent it, unless another token is using it.
 
 use std::sync::Arc;
 use std::task::Poll;
@@ -30,6 +30,8 @@ const MEASURE_EVERY: Duration = Duration::from_millis(500);
 const MEASURE_LIMITED_EVERY: Duration = Duration::from_millis(100);
 /// A client is told of a stop after this long, even if the store has not taken the cancel of its job.
 const CANCEL_PATIENCE: Duration = Duration::from_secs(2);
+/// By then two nodes that have stopped a statement each can read that of each other.
+const PAGES_CATCH_UP: Duration = Duration::from_secs(5);
 
 /// Who has sent a statement, and how.
 #[derive(Debug, Clone, Default)]
@@ -48,6 +50,7 @@ struct Oversight {
     engine: Engine,
     client: Client,
     query_id: Option<String>,
+    token: Option<String>,
     limits: Limits,
     began: Moment,
     registration: Registration,
@@ -154,6 +157,7 @@ impl Engine {
             engine: self.clone(),
             client: client.clone(),
             query_id,
+            token: viewer.token.clone(),
             limits: *limits,
             began: self.bucket.env().now(),
             registration,
@@ -278,31 +282,55 @@ impl Oversight {
 
     /// Ends what is left of a statement that is no longer at work here, and tells its client.
     async fn stop(&self, cause: Error) {
-        let Engine { tables, swarm, .. } = &self.engine;
         self.drop_rows();
-        if let Some(job) = self.client.job() {
+        let is_shared = self.is_id_shared().await;
+        if let Some(job) = self.client.job().filter(|_| !is_shared) {
             self.env().timeout(CANCEL_PATIENCE, job.cancel()).await;
         }
-        // It may be a write that has been sent before, even if it has yet to be parsed. Only the ledger can bar that.
-        let of_write = self.query_id.as_ref().filter(|id| !id.starts_with(READERS_PREFIX));
-        let (verdict, ending) = match OptionFuture::from(of_write.map(|id| tables.cancel(id))).await
-        {
-            Some(Ok(Some(Standing::Done))) => {
+        let (verdict, ending) = self.bar_other_attempts(cause, is_shared).await;
+        self.registration.end(ending);
+        self.state.change(|it| it.verdict = Some(verdict));
+        // The other may be being stopped too, and be leaving the job to this one.
+        if is_shared {
+            self.env().sleep(PAGES_CATCH_UP).await;
+            if self.is_id_shared().await {
+                return;
+            }
+        }
+        if let Some((swarm, id)) = self.engine.swarm.as_ref().zip(self.query_id.as_ref()) {
+            swarm.jobs.cancel(id).await.ok();
+        }
+    }
+
+    /// Whether another token is known to have a statement under its id, which is not this one's to stop.
+    async fn is_id_shared(&self) -> bool {
+        let (Some(id), Some(token)) = (&self.query_id, &self.token) else { return false };
+        let is_shared = self.engine.register.is_shared(id, Some(token));
+        matches!(self.env().timeout(CANCEL_PATIENCE, is_shared).await, Some(Ok(true)))
+    }
+
+    /// It may be a write that has been sent before, even if it has yet to be parsed. Returns what its client is to be
+    /// told, which is the `cause` only if no attempt has been applied or can be.
+    async fn bar_other_attempts(&self, cause: Error, is_shared: bool) -> (Error, JobState) {
+        let Some(id) = self.query_id.as_ref().filter(|id| !id.starts_with(READERS_PREFIX)) else {
+            return (cause, JobState::Cancelled);
+        };
+        let barred = match is_shared {
+            true => Err("another token has sent it too".to_owned()),
+            false => self.engine.tables.bar(id).await.map_err(|error| error.to_string()),
+        };
+        match barred {
+            Ok(Some(Standing::Done)) => {
                 let message =
                     "it has been applied already; send it again with its id for the answer";
                 (Error::new(ErrorKind::Unavailable, message), JobState::Succeeded)
             }
-            Some(Err(error)) => {
+            Ok(_) => (cause, JobState::Cancelled),
+            Err(why) => {
                 let message =
-                    format!("{cause}, but another attempt under its id may be applied: {error}");
+                    format!("{cause}, but another attempt under its id may be applied: {why}");
                 (Error::new(ErrorKind::Unavailable, message), JobState::Failed)
             }
-            _ => (cause, JobState::Cancelled),
-        };
-        self.registration.end(ending);
-        self.state.change(|it| it.verdict = Some(verdict));
-        if let Some((swarm, id)) = swarm.as_ref().zip(self.query_id.as_ref()) {
-            swarm.jobs.cancel(id).await.ok();
         }
     }
 }

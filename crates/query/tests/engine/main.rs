@@ -21,6 +21,7 @@ mod repairs;
 mod series_copies;
 mod series_order;
 mod spill_pool;
+mod stops;
 mod stories;
 mod summaries;
 mod transactions;

@@ -133,6 +133,13 @@ impl Register {
         Ok(self.all().await?.into_iter().map(|it| viewer.view_of(it)).collect())
     }
 
+    /// Whether some other token than `token` has a statement running under `query_id`, here or listed elsewhere.
+    pub async fn is_shared(&self, query_id: &str, token: Option<&str>) -> Result<bool> {
+        let mut running = self.all().await?.into_iter().chain(self.here());
+        Ok(running
+            .any(|it| it.query_id.as_deref() == Some(query_id) && it.token.as_deref() != token))
+    }
+
     /// Whether over half of the other nodes have no long statement. That takes one listing.
     pub async fn are_most_others_idle(&self) -> Result<bool> {
         let member = &self.shared.member;

@@ -23,7 +23,8 @@
 //! A name that no table has ever had has no ledger, and a misspelt one should not get a ledger. The
 //! binding says so in that case, and is then the whole record. A [note](super::notes) leads a backup to it.
 //!
-//! A query that is handed to the swarm claims the slot of its id too, so no write can have that id.
+//! A query that is handed to the swarm claims the slot of its id too, so no write can have that id. So does
+//! whoever stops a statement before its first step.
 
 use std::collections::BTreeSet;
 
@@ -121,6 +122,9 @@ struct Record {
     /// A query took the id. Other queries may share it, since their jobs keep them apart.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     is_query: bool,
+    /// It was taken as for a query, by a statement that was stopped. That may have been a write.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    was_stopped: bool,
     /// Only for a transaction.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     transcript: Option<Transcript>,
@@ -255,12 +259,15 @@ impl Tables {
             name: Some(statement.table.clone()),
             at_ms: Some(table.ledger.bucket.store_time().timestamp_millis()),
             is_query: false,
+            was_stopped: false,
             transcript: transcript.clone(),
         };
+        let bound = table.bind(key, ours).await?;
         let Record { binding, table: id, first_id, version: found_in, transcript: first, .. } =
-            table.bind(key, ours).await?;
+            bound;
         match binding.route(key) {
             Route::Run => {}
+            Route::OtherStatement if bound.was_stopped => return Err(Error::Cancelled.into()),
             Route::OtherStatement => return Err(Error::KeyReused.into()),
             Route::NoTable if statement.if_absent == IfAbsent::Skip => return Ok(None),
             Route::NoTable if has_ledger => return Err(Error::RefusedBefore.into()),
@@ -331,6 +338,18 @@ impl Tables {
 
     /// Keeps this id from every write. Fails if one has it.
     pub async fn take_id_for_query(&self, query_id: &str) -> Result<()> {
+        self.take_id(query_id, false).await
+    }
+
+    /// As [`Tables::cancel`], and also bars a write that has yet to claim this id.
+    pub async fn bar(&self, query_id: &str) -> Result<Option<Standing>> {
+        match self.take_id(query_id, true).await {
+            Err(Error::KeyReused) => self.cancel(query_id).await,
+            taken => taken.map(|()| None),
+        }
+    }
+
+    async fn take_id(&self, query_id: &str, was_stopped: bool) -> Result<()> {
         // No write has the empty text.
         let (bucket, key) =
             (self.member().bucket(), IdempotencyKey::for_statement(query_id, "").key);
@@ -342,6 +361,7 @@ impl Tables {
             name: None,
             at_ms: Some(bucket.store_time().timestamp_millis()),
             is_query: true,
+            was_stopped,
             transcript: None,
         };
         let slot = slot_of(key.name);
