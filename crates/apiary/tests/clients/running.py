@@ -106,6 +106,17 @@ class Running(unittest.TestCase):
             self.assertEqual(sent.result()[1]["error"]["code"], "cancelled")
             self.assertEqual(listed(), [])
 
+    def test_sending_the_id_of_another_token_gives_no_right_to_cancel_its_statement(self) -> None:
+        body = {"sql": FORGOTTEN_CONDITION, "query_id": "tuesday"}
+        annas = self.begin(http, ANNA, "sql", body, None, 0)
+        [row] = eventually(listed)
+        bens = self.begin(http, BEN, "sql", body)
+        eventually(lambda: len(listed()) == 2)
+        self.assertEqual(http(BEN, "queries/tuesday", method="DELETE")[1]["state"], "cancelled")
+        self.assertEqual(bens.result()[1]["error"]["code"], "cancelled")
+        self.assertRaises(TimeoutError, annas.result, 3)
+        self.assertEqual(http(ANNA, f"queries/{row['id']}", method="DELETE")[1]["state"], "cancelled")
+
     def test_just_the_rows_of_the_answer_are_cancelled(self) -> None:
         with log_in(ANNA) as anna, log_in(BEN) as ben, log_in(ADMIN, 1) as admin:
             annas = self.begin(anna.execute, ENDLESS)

@@ -114,6 +114,11 @@ pub(super) async fn cancel(
             }
             if let Some(listed) = sending_of(&node, &progress, &viewer).await? {
                 check_owner(&listed, &viewer)?;
+                // Sending another token's id gives no right to that token's statement.
+                if node.engine.register().is_shared(&in_swarm, viewer.token.as_deref()).await? {
+                    let Report { progress, .. } = stop(&node, listed, &viewer).await?;
+                    return Ok(Json(Report::new(Progress { id, ..progress }, None, &viewer)));
+                }
             }
         }
         if let Some(progress) = apiary_query::cancel(&node.jobs, &node.tables, &in_swarm).await? {
