@@ -502,7 +502,8 @@ mod tests {
     fn progress_counts_the_tasks_of_every_stage_that_are_over() {
         let stage = |states: [&str; 2]| json!({ "tasks": states.map(|it| json!({ "state": it })) });
         let stages = [["done", "skipped"], ["running", "done"], ["waiting", "waiting"]].map(stage);
-        let progress: Progress = serde_json::from_value(json!({ "stages": stages })).unwrap();
-        assert_eq!(progress.tasks(), (3, 6));
+        let shown = json!({ "local": false, "stages": stages });
+        let progress: Progress = serde_json::from_value(shown).unwrap();
+        assert_eq!(progress.part_done(), Some(0.5));
     }
 }
