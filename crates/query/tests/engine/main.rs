@@ -2,7 +2,6 @@
 
 // The future of a statement is nested deeply, and `stories` needs it shown to be `Send`.
 #![recursion_limit = "256"]
-
 #![allow(clippy::unwrap_used, reason = "the helpers of tests are tests too")]
 
 mod behaviour;

@@ -251,7 +251,7 @@ impl Maker for TroubledByTheFirst {
         members: &[Member<MadeFor>],
         parts: &mut PartUploader,
     ) -> Result<MadeFor> {
-        let first = &snapshot.files().next().unwrap().key;
+        let first = &snapshot.files().next().expect("it has files").key;
         let has_first = members.iter().any(|it| matches!(it, Member::File(key) if key == first));
         match (self, has_first) {
             (_, false) => sleep(seconds(60)).await,
