@@ -157,7 +157,9 @@ impl UpkeepTask for Compactor {
             let env = self.crew.member.bucket().env();
             let mut desk = self.desks.lock().remove(table).unwrap_or_default();
             // Before the snapshot is taken, so that it shows all that they did.
-            if let Some(heavy) = desk.heavy.take_if(|heavy| heavy.is_finished()) {
+            let heavy = desk.heavy.take_if(|heavy| heavy.is_finished());
+            let may_have_merged_elsewhere = heavy.is_some() || !desk.tail.is_idle();
+            if let Some(heavy) = heavy {
                 desk.taken.clear();
                 for ending in heavy.await {
                     desk.note(ending, env.now());
@@ -165,7 +167,11 @@ impl UpkeepTask for Compactor {
             }
             let round = async {
                 desk.tail.ended().await?.into_iter().for_each(|it| desk.note(it, env.now()));
-                match self.merger.tables().snapshot_for_upkeep(table).await {
+                let snapshot = match may_have_merged_elsewhere {
+                    true => self.merger.tables().snapshot_for_upkeep(table).await,
+                    false => self.merger.tables().followed_snapshot(table).await,
+                };
+                match snapshot {
                     Err(Error::NotFound(_)) => Ok(None),
                     snapshot => self.round(&snapshot?, &mut desk).await,
                 }
