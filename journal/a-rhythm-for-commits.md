@@ -25,7 +25,7 @@ Computing takes no time there, so it says nothing of slow boards.
 | Writers foresee versions from their stamps | 15% fewer reads of versions, and 0.05 s more at the p99 |
 | A write's reads are sent twice once it has waited 1 s | the largest gain: see below |
 | A version's PUTs are copied after the median time, if eight requests wait | 0.05 s at the p99, for $25 to $40 |
-| Packing and retention share the owner's reading | not measured apart. The figures here were taken while compaction shared it too |
+| Compaction, packing and retention share the owner's reading | not measured apart |
 
 The acknowledgement is as it was: a writer reads every version from its hint to its result, and then the floor.
 
@@ -85,3 +85,14 @@ The first rule refused while the oldest request was 6 s old, and only just after
 The second let no write join a request that was 2 s old, once two versions had answered late. Then 416 were answered and none timed out, but the backlog of an outage no longer cleared within its test's 15 s.
 So the answers must now have been late for 12 s, and waits on a slow store do not count.
 Neither change has been run at 160 files a second on real nodes.
+
+## A slow DELETE that did not start over
+
+`a_long_delete_that_must_start_over_ends_beside_writes_and_other_deletes` began to fail, because its DELETE ended at the second attempt. We guessed at a snapshot with no new file, at too short an attempt, and at compaction's shared reading. All were wrong.
+Taking that reading back (`a8a04401`) only raised the peak of a node that starts with 700 tables from 28 MB to 33, which failed a test of the footprint. That peak is noisy: with 300 tables it is 29 MB, and was 28.
+
+A timeline of twelve seeds showed the cause. Only one of the test's three nodes does upkeep, and it may be last in line. It then stands down whenever the table is tidy, returns 135 s later, and gives way to the DELETE for 120 s.
+So a merge at 174 s put the next just after the attempt's end at 432 s, and one at 169 s just before. The test now holds each unprotected attempt until it has been overtaken.
+
+**Not mended:** with rival DELETEs, an attempt that had reserved its files was overtaken all the same on two seeds of eight. On one of them, which the test does not use, a rival then waited out its five minutes and was refused.
+The rules of turns did not change here. We suspect the moment between two attempts, when a rival's new file is in no reservation.

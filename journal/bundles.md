@@ -46,3 +46,11 @@ A real handover would need that committer to stand back, and would save about $5
 
 **Quiet rings hid loud ones.** A writer that sends a single request outside its bundles rings without the side hints, since reading those takes 48 GETs. When listings were stale, all writers fell back at once, their rings overwrote each other,
 and a write took over 4 s. One that gives up on bundles now rings aloud.
+
+## A second reading
+
+An independent reader looked for a part that counts twice, or after its node has expired, and found neither. `Draft::admit` takes a write queue's slots in order, and drops all of one that is fenced or forgotten, however they arrive.
+A writer that loses its slot to a fence reports an unknown outcome and deletes no file, so its bundle may still be committed.
+
+**The history checker would have complained wrongly,** in two ways. A part may pass a fence that is only in its slot, and a node that wakes after its expiry may fill a slot that its bundle had stood for.
+The checker now records bundles. For a node that has sent one, it asks only that the version come before the ledger's fence and before the expiry.
