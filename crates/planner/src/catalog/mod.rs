@@ -333,6 +333,16 @@ impl PinnedTable {
         self.snapshot.rows()
     }
 
+    /// Whether a row may be at the least or the greatest of all times. DuckDB writes `infinity` as the greatest.
+    pub(crate) fn may_reach_an_end_of_time(&self) -> bool {
+        let sections = self.snapshot.sections();
+        sections.iter().flat_map(|it| it.outlines()).any(|file| match &file.span {
+            Some(span) => span.start == i64::MIN,
+            // No span can hold the greatest.
+            None => file.rows_without_time != Some(file.rows),
+        })
+    }
+
     pub(crate) fn is_whole(&self) -> bool {
         self.subset.is_none()
     }

@@ -43,6 +43,11 @@ impl Source<'_> {
         estimate::buckets(&self.table.snapshot, files, name, micros)
     }
 
+    /// Whether every row that it reads is known to have a time.
+    pub(super) fn has_all_times(&self) -> bool {
+        self.table.files_around(self.scan).outlines().all(|it| it.rows_without_time == Some(0))
+    }
+
     pub(super) fn time_column(&self) -> Option<&String> {
         self.table.snapshot.definition().options.time_column.as_ref()
     }

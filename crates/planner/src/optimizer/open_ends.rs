@@ -60,7 +60,7 @@ fn plain(condition: &Expr, join: &Join, side: usize) -> Option<Expr> {
         .and_then(|(it, scan)| Some((it.try_as_col()?.name.clone(), PinnedTable::of(scan)?)));
     let is_known = !large.nullable(rows.schema()).ok()?
         || Inequality::among(join, side).any(|it| it.large == large)
-        || stored.is_some_and(|(name, table)| table.snapshot.is_plainly_complete(&name));
+        || stored.as_ref().is_some_and(|(name, table)| table.snapshot.is_plainly_complete(name));
     is_known.then_some(())?;
 
     // With a value on the large side, the comparison is NULL just if the small side is.
@@ -74,12 +74,14 @@ fn plain(condition: &Expr, join: &Join, side: usize) -> Option<Expr> {
     };
     let is_upper = matches!(operator, Lt | LtEq);
     let furthest = furthest(large, rows, is_upper)?;
-    let is_time = furthest.data_type().is_temporal();
+    let is_never_furthest = stored.is_some_and(|(name, table)| {
+        table.snapshot.definition().options.time_column == Some(name)
+            && !table.may_reach_an_end_of_time()
+    });
     let mut bound = when(given(!helps)?, lit(furthest));
     let bound = bound.when(given(helps)?, small.clone()).end().ok()?;
     Some(match operator {
-        // A number may be the furthest itself. No time is, as for all ranges of time.
-        Lt | Gt if !is_time => {
+        Lt | Gt if !is_never_furthest => {
             let operator = if is_upper { LtEq } else { GtEq };
             binary_expr(large.clone(), operator, bound).and(condition.clone())
         }

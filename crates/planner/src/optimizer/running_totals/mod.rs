@@ -197,7 +197,7 @@ fn by_days(state: &SessionState, window: &Window) -> Result<Option<LogicalPlan>>
     if !calls.iter().all(|(_, call)| is_alike(call))
         || order.iter().any(|it| it.expr.is_volatile())
         || neighbours.as_ref().is_some_and(|it| !it.goes_with(first))
-        || !is_worth_carrying(state, &input, series, order)?
+        || !is_worth_carrying(state, &input, series, order, neighbours.is_some())?
     {
         return Ok(None);
     }
@@ -267,12 +267,13 @@ fn by_days(state: &SessionState, window: &Window) -> Result<Option<LogicalPlan>>
 }
 
 /// Whether `order` begins with the time of a table that has some days of copies, and `keys` are its series columns
-/// and perhaps a long bucket of that time.
+/// and perhaps a long bucket of that time. A `lag` tells the first row of a day by the time before it, so it `needs_times`.
 fn is_worth_carrying(
     state: &SessionState,
     input: &LogicalPlan,
     keys: &[Expr],
     order: &[Sort],
+    needs_times: bool,
 ) -> Result<bool> {
     let Some(Sort { expr: time, .. }) = order.first() else { return Ok(false) };
     let (series, buckets): (Vec<_>, Vec<_>) = keys.iter().partition(|it| it.try_as_col().is_some());
@@ -290,5 +291,6 @@ fn is_worth_carrying(
     let Some((source, names)) = table_columns(input, keys)? else { return Ok(false) };
     let (time, series) = names.split_last().expect("there is the time");
     Ok(source.buckets(time, DAY_MICROS).is_some_and(|days| days >= LEAST_DAYS)
+        && (!needs_times || source.has_all_times())
         && series.iter().all(|it| source.series_values(it).is_some()))
 }

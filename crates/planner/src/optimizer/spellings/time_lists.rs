@@ -66,9 +66,13 @@ pub(super) fn rewrite(session: &SessionState, plan: &LogicalPlan) -> Result<Opti
         let mut keys = options.series.iter().rev().map(column);
         let allowed = keys.find_map(|key| reader.allowed_by(list, Some(key)));
         let Some(allowed) = allowed.or_else(|| reader.allowed_by(list, None)) else { continue };
-        replaced.extend(allowed.is_exact.then_some(list));
         let times =
             Stretches::from_iter(allowed.by_key.iter().flat_map(|it| it.1.ranges()).cloned());
+        // A range stops short of its end, even of the end of time.
+        if times.hull().is_some_and(|it| it.end == i64::MAX) && table.may_reach_an_end_of_time() {
+            continue;
+        }
+        replaced.extend(allowed.is_exact.then_some(list));
         match allowed.key {
             Some(key) => added.extend(reader.keyed(key, allowed.by_key, &times)?),
             None => all_times = Some(all_times.map_or(times.clone(), |it| it.shared_with(&times))),

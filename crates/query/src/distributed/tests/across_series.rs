@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use apiary_planner::optimizer::fusion::in_turn;
+use arrow::array::{RecordBatch, new_null_array};
 use datafusion::physical_plan::collect;
 use datafusion::physical_plan::joins::HashJoinExec;
 use rand::Rng;
@@ -356,4 +357,30 @@ async fn both_passes_have_rows_that_tie_in_one_order() {
     let plan = rig.plan(&sql, Sizes { approach: TWO_PASSES, ..sizes(0) }).await.unwrap();
     assert!(plan.explain(&rig.context()).await.unwrap().contains("__neighbour_"));
     assert_eq!(rig.answer(&plan, &rig.run(&plan).await.unwrap()).await.unwrap(), [["1"]]);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn rows_without_a_time_have_their_steps_in_a_running_total() {
+    let with_times = |rows: &RecordBatch, are_known: bool| {
+        let columns =
+            rows.schema_ref().fields().iter().zip(rows.columns()).map(|(field, values)| {
+                let values = match field.name() == "ts" && !are_known {
+                    true => new_null_array(field.data_type(), values.len()),
+                    false => Arc::clone(values),
+                };
+                (field.name(), values, true)
+            });
+        RecordBatch::try_from_iter_with_nullable(columns).unwrap()
+    };
+    let [sorted, fresh] = files();
+    let sorted = Vec::from_iter(sorted.iter().map(|it| with_times(it, true)));
+    let mut rig = rig_of([sorted, vec![with_times(&fresh[0], false)]]).await;
+    for way in ["ASC", "DESC"] {
+        let w = format!("OVER (PARTITION BY sensor ORDER BY ts {way}, id)");
+        let sql = format!(
+            "SELECT count(step), sum(id % 101 * so_far) FROM (SELECT id, step, sum(step) {w} AS so_far FROM
+               (SELECT *, x - lag(x) {w} AS step FROM t WHERE id % 3 = 0))"
+        );
+        plans_that_agree(&mut rig, &sql, &[Sizes { approach: TWO_PASSES, ..sizes(0) }]).await;
+    }
 }

@@ -237,6 +237,30 @@ async fn a_period_without_an_end_is_searched_like_any_other() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn rows_at_the_very_ends_of_time_pass_conditions_that_have_no_end() {
+    let node = farm().await;
+    node.must(
+        "CREATE TABLE spells AS SELECT CAST(began AS TIMESTAMP) AS began, CAST(ended AS TIMESTAMP) AS ended
+         FROM (VALUES (NULL, '2026-10-03'), ('2026-10-31', NULL)) t(began, ended)",
+    )
+    .await;
+    let minutes = Vec::from_iter((0..30).map(|it| format!("'2026-10-02 00:{it:02}'"))).join(", ");
+    for (sensor, micros) in [("first", "-9223372036854775807 - 1"), ("last", "9223372036854775807")]
+    {
+        let ts = format!("arrow_cast({micros}, 'Timestamp(Microsecond, Some(\"UTC\"))')");
+        node.must(&format!("INSERT INTO readings (ts, sensor) VALUES ({ts}, '{sensor}')")).await;
+        for rows in [
+            format!("readings WHERE ts NOT IN ({minutes})"),
+            "readings WHERE extract(epoch FROM ts) NOT BETWEEN 1791000000 AND 1791007200".into(),
+            "spells JOIN readings ON ts >= began AND (ended IS NULL OR ts < ended)".into(),
+            "spells JOIN readings ON ts <= ended AND (began IS NULL OR ts > began)".into(),
+        ] {
+            check(&node, &format!("SELECT sensor, count(*) FROM {rows} GROUP BY 1")).await;
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_union_of_tables_is_answered_from_the_summaries_of_each() {
     let node = farm().await;
     node.ask(
