@@ -1,7 +1,7 @@
 # Journal
 
 One entry for each key decision: the problem, the options with their numbers, what was chosen, and what we got wrong.
-Many figures were taken on a busy machine, and say so. See [where the time goes now](the-farm-after-races-and-halos.md) and [on 49dae4aa](where-the-time-goes-on-49dae4aa.md), [where the main job stood before](where-the-main-job-stands.md), [the final timings](the-final-timings.md) and [the baseline](baseline.md).
+Many figures were taken on a busy machine, and say so. See [where the time goes now](the-farm-a-third-time.md), [after races and halos](the-farm-after-races-and-halos.md) and [on 49dae4aa](where-the-time-goes-on-49dae4aa.md), [where the main job stood before](where-the-main-job-stands.md), [the final timings](the-final-timings.md) and [the baseline](baseline.md).
 
 **Bugs**
 - [Every known bug, fixed or not](bugs/README.md), and [what the fixes cost](what-the-fixes-cost.md)
@@ -49,6 +49,7 @@ Many figures were taken on a busy machine, and say so. See [where the time goes 
 - [Slices of a minute, and packs of every grain](finishing-the-pyramid.md)
 - [Open packs](open-packs.md), [one field in slices of a minute](one-field-in-slices-of-a-minute.md), and [fetching only the new files that are wanted](only-the-new-files-that-are-wanted.md)
 - [Searches in four rounds](searches-in-four-rounds.md), and [quantiles in one pass](quantiles-in-one-pass.md)
+- [Fewer cells for value questions](fewer-cells-for-value-questions.md), [ordinary spellings](ordinary-spellings.md), and [shorter rounds](shorter-rounds.md)
 - [Summaries that know values](histograms.md)
 - [How many questions need no raw scan](fewer-raw-scans.md)
 - [One sensor's six months, over a thin link](one-sensor.md)
@@ -59,6 +60,7 @@ Many figures were taken on a busy machine, and say so. See [where the time goes 
 - [Rollups of files with gaps](rollups-of-files-with-gaps.md)
 - [Our own scan, and time in microseconds](scan.md)
 - [Windows over the stored order](series-order.md), and [halos for those in tasks](halos.md)
+- [Rare steps](rare-steps.md), and [a task on one core](a-task-on-one-core.md)
 - [Reading raw rows as dictionaries and runs](dictionaries-and-runs.md)
 - [Keeping runs through windows, joins and aggregates](operators-on-runs.md)
 - [The slowest scans beside ClickHouse and DuckDB](slowest-scans.md)
@@ -73,6 +75,7 @@ Many figures were taken on a busy machine, and say so. See [where the time goes 
 - [Four small nodes against one large one: windows by time, cold scans, the slow node, spellings](four-nodes-and-one.md)
 
 **The swarm**
+- [No scan waits for a board that is known to be slow](no-scan-waits-for-a-known-slow-board.md)
 - [Cutting plans into stages](cutting-plans-into-stages.md)
 - [Passing rows through the bucket](the-exchange.md)
 - [Proving that every row is counted once](proving-exactly-once.md)
@@ -110,6 +113,8 @@ Many figures were taken on a busy machine, and say so. See [where the time goes 
 - [Repairing beside running nodes](repair.md)
 
 **The ways in**
+- [Seeing and stopping statements](seeing-and-stopping-statements.md)
+- [The forwarder](the-forwarder.md), and [an independent test of it](testing-the-forwarder.md)
 - [Revoking a token without polling for it](tokens.md)
 - [The console reads CSV, and has no build step](console.md)
 - [One binary for every board, tried without a board](boards.md)
