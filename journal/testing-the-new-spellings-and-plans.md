@@ -1,7 +1,7 @@
 # An independent test of the new spellings and plans
 
 The subject was every rewrite in [ordinary spellings](ordinary-spellings.md), [value questions](fewer-cells-for-value-questions.md) and [rare steps](rare-steps.md).
-We read each for its assumption, and compared about 5,500 generated queries with 4f9ef176. Where the two differed, `"summaries": false` and DuckDB were asked too.
+We read each for its assumption, and compared about 5,300 generated queries with 4f9ef176. Where the two differed, `"summaries": false` and DuckDB were asked too.
 Some 1,500 of those ran on the final merge. The rest ran on an earlier one, without two limits from rollups or the carried `lag`.
 
 ## What was tried
