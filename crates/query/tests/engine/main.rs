@@ -1,5 +1,8 @@
 //! The engine over real tables, on the simulated store.
 
+// The future of a statement is nested deeply, and `stories` needs it shown to be `Send`.
+#![recursion_limit = "256"]
+
 #![allow(clippy::unwrap_used, reason = "the helpers of tests are tests too")]
 
 mod behaviour;
