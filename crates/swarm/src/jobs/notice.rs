@@ -6,11 +6,15 @@
 use std::time::Duration;
 
 use apiary_bucket::Moment;
+use tokio::sync::OwnedSemaphorePermit;
 
 use super::board::Edit;
 use super::keys::JobKey;
 use super::participant_set::{self, ParticipantSet};
 use super::{Error, Handle, Jobs, Kind, Spec};
+
+/// Dozens of queries may wait for their turns at one node, and their postings would have the swarm refuse everybody's.
+pub(super) const MOST_PER_NODE: usize = 2;
 
 /// Holds a thousand nodes to 4,000 GETs a second. S3 allows one prefix 5,500.
 const LEAST_PAUSE_OF_MANY: Duration = Duration::from_millis(250);
@@ -31,6 +35,7 @@ pub struct Notice {
     id: String,
     is_named: bool,
     given_to: Option<Told>,
+    _place: Option<OwnedSemaphorePermit>,
 }
 
 impl Jobs {
@@ -39,16 +44,20 @@ impl Jobs {
         let env = self.worker.env();
         let unnamed = || format!("{:016x}{:016x}", env.random_u64(), env.random_u64());
         let (id, is_named) = (id.map_or_else(unnamed, str::to_owned), id.is_some());
-        Notice { jobs: self.clone(), id, is_named, given_to: None }
+        Notice { jobs: self.clone(), id, is_named, given_to: None, _place: None }
     }
 }
 
 impl Notice {
     /// Says that the job is likely to be submitted in a moment, for so many `nodes`. Returns whether they are
-    /// told: a few would hear of it soon enough anyway.
+    /// told: a few would hear of it soon enough anyway, and so would those that this node has just told of others.
     pub fn give(&mut self, nodes: usize) -> bool {
         let worker = self.jobs.worker.clone();
-        if nodes > participant_set::SMALLEST && !worker.board.is_behind() {
+        if nodes > participant_set::SMALLEST
+            && !worker.board.is_behind()
+            && let Ok(place) = worker.notices.clone().try_acquire_owned()
+        {
+            self._place = Some(place);
             let on_call = ParticipantSet::on_call(&worker.member.roster(), worker.member.build());
             self.given_to = Some((on_call, worker.env().now() + worker.board.waking(on_call)));
             let edit = Edit::Post(self.key(), on_call);

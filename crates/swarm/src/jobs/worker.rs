@@ -10,6 +10,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
+use tokio::sync::Semaphore;
 use tokio_util::sync::{CancellationToken, DropGuard};
 use tokio_util::task::TaskTracker;
 
@@ -60,6 +61,8 @@ pub(super) struct Worker {
     pub(super) worker_set: WorkerSet,
     pub(super) counts: Mutex<Counts>,
     pub(super) local: LocalJobs,
+    /// Places for the jobs that this node has posted [before they are there](notice).
+    pub(super) notices: Arc<Semaphore>,
     runners: BTreeMap<Kind, Arc<dyn Runner>>,
     views: Watched<BTreeMap<JobKey, Weak<View>>>,
     attempts: TaskTracker,
@@ -97,6 +100,7 @@ impl Worker {
             member,
             counts: Mutex::default(),
             local: LocalJobs::default(),
+            notices: Arc::new(Semaphore::new(notice::MOST_PER_NODE)),
             runners,
             views: Watched::default(),
             attempts: TaskTracker::new(),

@@ -213,6 +213,23 @@ async fn a_notice_that_comes_to_nothing_is_taken_down_unless_another_node_has_ma
     assert_eq!(swarm.attempts("q", LEAF).await.len(), 1);
 }
 
+/// A query gives notice before it waits for its turn at its node, which may take a minute.
+#[tokio::test(start_paused = true)]
+async fn queries_that_wait_at_one_node_do_not_have_those_of_others_refused() {
+    let swarm = swarm(0).await;
+    let notice = || swarm.node(1).jobs.notice(None);
+    let mut waiting = Vec::from_iter(std::iter::repeat_with(notice).take(20));
+    for notice in &mut waiting {
+        notice.give(1_000);
+    }
+    swarm.env().sleep(secs(15.0)).await;
+    swarm.run(0, "another's", wide(0.1)).await;
+
+    let job = waiting.swap_remove(0).submit(wide(0.1).spec(Kind::Query)).await.unwrap();
+    wide(0.1).check(&swarm.wait(&job).await.unwrap());
+    assert!(notice().give(1_000), "a notice that has become a job leaves room for another");
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_large_swarm_polls_a_quarter_as_often_once_nobody_asks_and_any_question_ends_that() {
     let swarm = Swarm::start(1, Profile::rural(), 140).await;
