@@ -32,13 +32,13 @@ use futures::{FutureExt, StreamExt};
 use crate::distributed::swarm::{
     LongQuery, Quarantine, ShortAnswer, Spreading, Swarm, outlasted_if_gone,
 };
-use crate::oversight::oversee;
+use crate::oversight::{Controls, oversee, oversee_write};
 use crate::packer::{self, Packer};
 use crate::plan::{DiscardSummary, Planned};
 use crate::planning::Plan;
 use crate::read_ahead::Meanwhile;
 use crate::referrals::Referrals;
-use crate::request::{Answer, Request};
+use crate::request::{Answer, Request, Sender};
 use crate::retry::{Attempt, Preparation};
 use crate::worker::{Client, Launcher, Permit, Session, Worker};
 
@@ -206,9 +206,33 @@ impl Engine {
     ) -> Result<Answer> {
         let client =
             Client::with_rewrites(self.worker.clone(), request.account.clone(), rewrites.clone());
-        let attendance = self.attend(&request, &client);
+        let statement = (&*request.sql, request.query_id.as_deref());
+        let attendance =
+            request.sender.as_ref().map(|it| self.controls().attend_to(it, statement, &client));
         let attempts = Box::pin(self.make_attempts(request, rewrites, long, client));
         oversee(attendance, attempts).await
+    }
+
+    /// Does the `work` of a write that a door carries out itself, such as `COPY`, so that it is listed and can be stopped.
+    pub async fn oversee_own<T, E: From<Error>>(
+        &self,
+        sender: &Sender,
+        sql: &str,
+        work: impl Future<Output = std::result::Result<T, E>>,
+    ) -> std::result::Result<T, E> {
+        let rewrites = Rewrites::default();
+        rewrites.note_write();
+        let client = Client::with_rewrites(self.worker.clone(), Default::default(), rewrites);
+        oversee_write(self.controls().attend_to(sender, (sql, None), &client), work).await
+    }
+
+    pub(crate) fn controls(&self) -> Controls {
+        Controls {
+            bucket: self.bucket.clone(),
+            register: self.register.clone(),
+            tables: self.tables.clone(),
+            jobs: self.swarm.as_ref().map(|swarm| swarm.jobs.clone()),
+        }
     }
 
     async fn make_attempts(

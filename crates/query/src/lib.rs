@@ -56,11 +56,10 @@ pub use calls::serve_as_worker;
 pub use distributed::swarm::{Quarantine, Spreading, run_quarantined};
 pub use engine::Engine;
 pub use limits::Limits;
-pub use oversight::Sender;
 pub use packer::Packer;
 pub use pg_catalog::{Inspection, Inspector, TablesSeen};
 pub use progress::{cancel, progress};
-pub use request::{Answer, Request};
+pub use request::{Answer, Request, Sender};
 
 /// What makes the summaries of a data file, for a caller that has no engine.
 pub fn summariser() -> std::sync::Arc<dyn apiary_table::Summariser> {

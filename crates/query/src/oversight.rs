@@ -9,20 +9,18 @@ use std::sync::Arc;
 use std::task::Poll;
 use std::time::Duration;
 
-use apiary_bucket::{Env, Moment, Watched};
+use apiary_bucket::{Bucket, Env, Moment, Watched};
 use apiary_exec::error::{Error, ErrorKind, Result};
 use apiary_exec::runtime::Rows;
-use apiary_exec::runtime::rewrites::Rewrites;
-use apiary_swarm::jobs::JobState;
-use apiary_swarm::running::{Measure, READERS_PREFIX, Registration, Viewer};
-use apiary_table::{Overseer, Standing, overseen};
+use apiary_swarm::jobs::{JobState, Jobs};
+use apiary_swarm::running::{Measure, READERS_PREFIX, Register, Registration};
+use apiary_table::{Overseer, Standing, Tables, overseen};
 use futures::StreamExt;
 use futures::future::{OptionFuture, poll_fn};
 use parking_lot::Mutex;
 
-use crate::engine::Engine;
 use crate::limits::Limits;
-use crate::request::{Answer, Request};
+use crate::request::{Answer, Sender};
 use crate::worker::Client;
 
 /// How often the worker is asked how far a statement has come, and how often if its bytes are limited.
@@ -33,21 +31,16 @@ const CANCEL_PATIENCE: Duration = Duration::from_secs(2);
 /// By then two nodes that have stopped a statement each can read that of each other.
 const PAGES_CATCH_UP: Duration = Duration::from_secs(5);
 
-/// Who has sent a statement, and how.
-#[derive(Debug, Clone, Default)]
-pub struct Sender {
-    /// Its token.
-    pub viewer: Viewer,
-    /// What that token allows one statement.
-    pub limits: Limits,
-    /// Such as `http`.
-    pub door: &'static str,
-    /// What its Postgres session is known by.
-    pub pid: Option<i32>,
+/// The parts of a node that list and stop its statements.
+pub(crate) struct Controls {
+    pub(crate) bucket: Bucket,
+    pub(crate) register: Register,
+    pub(crate) tables: Tables,
+    pub(crate) jobs: Option<Jobs>,
 }
 
 struct Oversight {
-    engine: Engine,
+    controls: Controls,
     client: Client,
     query_id: Option<String>,
     token: Option<String>,
@@ -120,31 +113,20 @@ pub(crate) async fn oversee(
     Ok(Answer { stream: rows.boxed(), ..answer })
 }
 
-impl Engine {
-    /// Does the `work` of a write that a door carries out itself, such as `COPY`, so that it is listed and can be stopped.
-    pub async fn oversee_own<T, E: From<Error>>(
-        &self,
-        sender: &Sender,
-        sql: &str,
-        work: impl Future<Output = std::result::Result<T, E>>,
-    ) -> std::result::Result<T, E> {
-        let rewrites = Rewrites::default();
-        rewrites.note_write();
-        let client = Client::with_rewrites(self.worker.clone(), Default::default(), rewrites);
-        let attendance = self.attend_to(sender, (sql, None), &client);
-        let outcome = attendance.0.unless_stopped(async { Ok(work.await) }).await?;
-        attendance.0.end(if outcome.is_ok() { JobState::Succeeded } else { JobState::Failed });
-        outcome
-    }
+/// Does the `work` of a write that has no rows to answer with.
+pub(crate) async fn oversee_write<T, E: From<Error>>(
+    attendance: Attendance,
+    work: impl Future<Output = std::result::Result<T, E>>,
+) -> std::result::Result<T, E> {
+    let outcome = attendance.0.unless_stopped(async { Ok(work.await) }).await?;
+    attendance.0.end(if outcome.is_ok() { JobState::Succeeded } else { JobState::Failed });
+    outcome
+}
 
-    /// Begins to watch over `request`, whose calls will go through `client`, if it has a sender.
-    pub(crate) fn attend(&self, request: &Request, client: &Client) -> Option<Attendance> {
-        let Request { sender, sql, query_id, .. } = request;
-        Some(self.attend_to(sender.as_ref()?, (sql, query_id.as_deref()), client))
-    }
-
+impl Controls {
+    /// Begins to watch over a statement whose calls will go through `client`.
     pub(crate) fn attend_to(
-        &self,
+        self,
         sender: &Sender,
         (sql, query_id): (&str, Option<&str>),
         client: &Client,
@@ -154,7 +136,6 @@ impl Engine {
         let registration =
             self.register.enter(sql, viewer.token.clone(), query_id.clone(), (door, *pid));
         let this = Arc::new(Oversight {
-            engine: self.clone(),
             client: client.clone(),
             query_id,
             token: viewer.token.clone(),
@@ -163,15 +144,16 @@ impl Engine {
             registration,
             state: Watched::default(),
             rows: Mutex::default(),
+            controls: self,
         });
-        self.bucket.spawn(Arc::clone(&this).watch()).detach();
+        this.controls.bucket.spawn(Arc::clone(&this).watch()).detach();
         Attendance(this)
     }
 }
 
 impl Oversight {
     fn env(&self) -> &Env {
-        self.engine.bucket.env()
+        self.controls.bucket.env()
     }
 
     fn enter(&self, phase: Phase) {
@@ -297,15 +279,15 @@ impl Oversight {
                 return;
             }
         }
-        if let Some((swarm, id)) = self.engine.swarm.as_ref().zip(self.query_id.as_ref()) {
-            swarm.jobs.cancel(id).await.ok();
+        if let Some((jobs, id)) = self.controls.jobs.as_ref().zip(self.query_id.as_ref()) {
+            jobs.cancel(id).await.ok();
         }
     }
 
     /// Whether another token is known to have a statement under its id, which is not this one's to stop.
     async fn is_id_shared(&self) -> bool {
         let (Some(id), Some(token)) = (&self.query_id, &self.token) else { return false };
-        let is_shared = self.engine.register.is_shared(id, Some(token));
+        let is_shared = self.controls.register.is_shared(id, Some(token));
         matches!(self.env().timeout(CANCEL_PATIENCE, is_shared).await, Some(Ok(true)))
     }
 
@@ -317,7 +299,7 @@ impl Oversight {
         };
         let barred = match is_shared {
             true => Err("another token has sent it too".to_owned()),
-            false => self.engine.tables.bar(id).await.map_err(|error| error.to_string()),
+            false => self.controls.tables.bar(id).await.map_err(|error| error.to_string()),
         };
         match barred {
             Ok(Some(Standing::Done)) => {

@@ -6,13 +6,27 @@ use std::collections::BTreeMap;
 use apiary_dialect::time_zone::TimeZone;
 use apiary_exec::runtime::{Account, Rows};
 use apiary_planner::sql::scope::Scope;
+use apiary_swarm::running::Viewer;
 use apiary_table::{Snapshot, Transaction};
 use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
 use chrono::{DateTime, Utc};
 use futures::{StreamExt, stream};
 
-use crate::oversight::Sender;
+use crate::limits::Limits;
+
+/// Who has sent a statement, and how.
+#[derive(Debug, Clone, Default)]
+pub struct Sender {
+    /// Its token.
+    pub viewer: Viewer,
+    /// What that token allows one statement.
+    pub limits: Limits,
+    /// Such as `http`.
+    pub door: &'static str,
+    /// What its Postgres session is known by.
+    pub pid: Option<i32>,
+}
 
 /// One statement to execute.
 #[derive(Debug, Clone, Default)]

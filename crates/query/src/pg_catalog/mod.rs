@@ -44,9 +44,9 @@ use self::parameters::Types;
 use self::tables::Database;
 use crate::engine::Engine;
 use crate::optimised::Optimised;
-use crate::oversight::{Sender, oversee};
+use crate::oversight::oversee;
 use crate::query::Query;
-use crate::request::Answer;
+use crate::request::{Answer, Sender};
 use crate::worker::{Call, Client, Context, Permit, Piece, Session};
 use crate::write::transaction::{unless_columns_are_new, views};
 
@@ -181,7 +181,7 @@ impl Inspector {
                 Ok(Answer { versions: BTreeMap::new(), schema, stream })
             }
         };
-        let attendance = self.engine.attend_to(sender, (&sql, None), &client);
+        let attendance = self.engine.controls().attend_to(sender, (&sql, None), &client);
         let attempts = Box::pin(client.serve_through_deaths(&sql, attempt));
         let answer = oversee(Some(attendance), attempts).await?;
         Box::pin(activity::carry_out(answer, register, (&sender.viewer, sender.pid))).await

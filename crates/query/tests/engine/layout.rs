@@ -8,7 +8,7 @@ const LAYERS: [(&str, &str); 3] = [
     ("planner", "sql catalog summary resources optimizer"),
     (
         "query",
-        "request retry wide_windows optimised query worker early new_files plan read_ahead packer distributed planning engine views write progress pg_catalog calls",
+        "limits request retry wide_windows optimised query worker oversight referrals early new_files plan read_ahead packer distributed planning engine views write progress pg_catalog calls",
     ),
 ];
 
