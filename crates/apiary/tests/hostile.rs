@@ -616,10 +616,8 @@ impl Target {
 #[tokio::test]
 async fn planning_that_hardly_allocates_stops_when_its_client_hangs_up() {
     let target = Target::start().await;
-    let row = |value: &str| [value; 3000].join(", ");
-    let chain = |value: u8| format!("({}) IN (SELECT {})", row("n"), row(&value.to_string()));
-    let chains = Vec::from_iter((1..=8).map(chain)).join(" AND ");
-    let sql = format!("SELECT count(*) FROM t WHERE {chains}");
+    let [row, ones] = ["n", "1"].map(|value| [value; 3000].join(", "));
+    let sql = format!("SELECT count(*) FROM t WHERE ({row}) NOT IN (SELECT {ones})");
     assert!(target.seconds_in_vain(&sql, 6.0).await < 10.0, "the node still plans for nobody");
     target.assert_unharmed(0).await;
 }
