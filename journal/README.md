@@ -12,6 +12,7 @@ Many figures were taken on a busy machine, and say so. See [where the time goes 
 - [Reviewing the shortcuts](reviewing-the-shortcuts.md)
 - [Attacking a node with each kind of token](attacking-a-node.md)
 - [Testing bundles and stops](testing-bundles-and-stops.md), [the new spellings and plans](testing-the-new-spellings-and-plans.md), and [eased boards and shorter rounds](testing-eased-boards-and-shorter-rounds.md)
+- [When eight changes met](when-eight-changes-met.md)
 
 **Writes and membership**
 - [How Delta and Iceberg commit, and what we took from them](how-delta-and-iceberg-commit.md)
