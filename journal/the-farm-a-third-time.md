@@ -139,3 +139,26 @@ The slowest light questions of the crowd mostly wait for `fetch`: the average sh
 
 **On `rural-tls`, with nobody scanning, the medians were 0.92, 1.10, 1.45 and 1.82 s** for the four light classes. The first merge had 0.54, 0.74, 0.93 and 1.41 on `rural-queued`. So it adds 0.4 to 0.5 s, where it added 0.7 to 1.2, and 0.2 is allowed.
 Writes had a p99 of 3.3 s there. The boards had again just been restarted, and a look-up fetched three times the bytes, so the fourth question is still not answered.
+
+## Were the answers right?
+
+The count of every series' rows on every day was right, after the four faults and two changes of build. It came before the act on `rural-tls`.
+
+Ten machines of eight cores each checked a tenth of the spellings, for twelve minutes. **None was wrong or in doubt, but three fifths went unchecked.** The verdict does not tell the builds apart.
+
+| | answers | right in full | in part |
+| --- | --- | --- | --- |
+| look-up | 5,556 | 1,987 | 0 |
+| routine | 5,775 | 2,907 | 41 |
+| value | 2,125 | 566 | 82 |
+| scan | 524 | 274 | 118 |
+| all | 13,980 | 5,734 | 241 |
+
+Three machines checked no look-up at all, probably because long checks of scans held their threads to the end.
+
+## Running it again
+
+It took about 960 core-hours: 512 cores for 108 minutes, and 88 for the check. The load took 14 minutes, with each shed taking the next of 160 shares. The totals took 27 on a machine of their own, and are 7.8 GB.
+
+- Let the packs finish before any act or restart, and look for `whole span` in an `EXPLAIN`. A restart loses a job of packing. Making packs writes to the cards, so `run` also waits for it, unless `--filled-after` is very short.
+- After a restart, wait for each shed to say that it serves, and for the cards to stand still.
