@@ -15,7 +15,7 @@ One machine cannot say. Its slice has 42 boards, so neither the slowest of 700 n
 1. **Boards hear of a job twice as soon, but the tail is no shorter.** At the peak a spread scan takes 7.8 s, where it took 7.6. The last task ends within 3 s of the 90% mark in half of the jobs, before and after. The target is nine in ten.
 2. **Scans by themselves are quicker,** at a median of 7.2 s for 9.4, and a settled swarm does six months' correlation in 10 s, for 13.
 3. **Slow boards no longer hold light questions for tens of seconds.** With 300 users the routine p99 fell from 15 s to 4.7, and none passed 60 s, where 13 had. At the peak the medians have hardly moved.
-4. **Writes met their p99 in the last run,** at 1.6 s. Two runs of an earlier merge had 2.1 and 3.1.
+4. **Writes met their p99 in the last run,** at 1.6 s. Two runs of an earlier merge had 2.1 and 3.1. On the slice it got worse.
 5. **No class of question meets its p99,** and `rural-tls` still adds 0.4 to 0.5 s.
 6. **The packs were never all made,** so the builds did not have the same table. That spoils the comparison of light questions.
 
@@ -162,3 +162,25 @@ It took about 960 core-hours: 512 cores for 108 minutes, and 88 for the check. T
 
 - Let the packs finish before any act or restart, and look for `whole span` in an `EXPLAIN`. A restart loses a job of packing. Making packs writes to the cards, so `run` also waits for it, unless `--filled-after` is very short.
 - After a restart, wait for each shed to say that it serves, and for the cards to stand still.
+
+## The two builds in turn, on the slice
+
+An idle machine of 32 cores ran 4f9ef176 and f67b2be5 alternately, three times each, with one lab and a bucket for each:
+
+    apiary-lab farm --size quick --acts peak --duration 80s --check-for 25s --overtime 30s --data-dir DIR --binary PROGRAM
+
+That slice has 42 boards of a quarter of a core, and each is asked sixteen times as often as on the farm. Cells are the median and the longest, in seconds. A run had 21 to 28 scans, and the quicker build got further through the questions.
+
+| | 4f9ef176: 1 | 2 | 3 | f67b2be5: 1 | 2 | 3 |
+| --- | --- | --- | --- | --- | --- | --- |
+| scan | 9.07, 60 | 8.91, 55 | 9.81, 54 | 7.81, 25 | 7.28, 38 | 7.56, 41 |
+| look-up | 0.63, 15 | 0.56, 27 | 0.63, 9.7 | 0.59, **22** | 0.58, **32** | 0.62, **36** |
+| routine | 0.83, over 60 | 0.76, over 60 | 0.77, over 60 | 0.84, 18 | 0.76, 14 | 0.76, 21 |
+| value | 0.73, 23 | 0.73, 24 | 0.78, 25 | 0.78, 25 | 0.72, **27** | 0.73, **27** |
+| dashboard | 2.02, over 60 | 1.62, over 60 | 1.90, over 60 | 1.81, 50 | 1.85, 59.97 | 1.87, 52 |
+| writes' p99 | 1.92 | 1.91 | 1.85 | **2.00** | 1.90 | **2.21** |
+| the last task over the 90% mark: median job, worst | 2.5, 5.3 | 2.3, 4.5 | 2.2, 4.5 | 2.1, 4.0 | 2.2, **6.4** | 2.4, **9.1** |
+| questions that passed 60 s | 3 | 2 | 2 | 0 | 0 | 0 |
+
+Scans are a sixth quicker, and the ranges do not overlap. **The longest look-ups and the writes' p99 are worse,** and we did not find why. So one good run of writes on the farm does not show that they have gained.
+Of 3,524 answers 2,005 were checked in full, and none was wrong. The first run of f67b2be5 waited 77 s in all for its host's processors, and the others 2 to 4.
