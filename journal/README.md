@@ -159,6 +159,7 @@ Many figures were taken on a busy machine, and say so. See [where the time goes 
 - Reviewing the last changes: those [of resends and replacements](reviewing-the-tests-of-resends-and-replacements.md), [of rows in doubt](reviewing-the-tests-of-rows-in-doubt.md), [of repairs](reviewing-the-stricter-test-of-repairs.md), [the new limits](reviewing-the-new-limits.md), and [the last mends](reviewing-the-last-mends.md)
 - [One history checker](one-checker.md), and [a review of its model of resent lines](reviewing-the-model-of-resent-lines.md)
 - [A newcomer's reading of the code](a-newcomers-reading.md)
+- [A short manual](a-short-manual.md), [the long accounts](mechanisms) that left it, and [every change by release](changes-by-release.md)
 - [Checking the promises again](checking-the-promises-again.md), against [the frozen list](../docs/internals/promises.md)
 - [The last check of format 2](the-last-check-of-format-2.md)
 - [The check after the changes to packs, partials and jobs](the-check-after-packs-and-partials.md), and [its hour of faults](the-hour-on-a-machine-of-its-own.md)

@@ -40,7 +40,7 @@ each other. We changed them together, and measured only the first by itself.
 
 ## Backing off
 
-100 nodes, of which 30 write and 12 scan, make 9,400 requests a second. Then the store can serve only 600. [The rules](../docs/internals/protocol.md#when-the-store-is-slow)
+100 nodes, of which 30 write and 12 scan, make 9,400 requests a second. Then the store can serve only 600. [The rules](mechanisms/protocol.md#when-the-store-is-slow)
 came in these steps, each on top of the last:
 
 | from the 60th to the 180th second, or later | writes of 720 | longest | queries | longest |

@@ -1,7 +1,7 @@
 # A thousand nodes on separate machines
 
 Until now a thousand nodes had run only on the simulated store, which has no limits. These runs are `apiary-lab fleet`
-[on several machines](../docs/internals/lab.md#on-several-machines): up to 40 virtual machines of four cores for the nodes, and machines of eight for
+[on several machines](mechanisms/lab.md#on-several-machines): up to 40 virtual machines of four cores for the nodes, and machines of eight for
 versitygw and the lab. Nodes have one thread. Traffic went through tunnels in user space, which gave out at about 130 MB or 15,000
 requests a second. Each figure is one run. The binary is `9b6f256` less a few commits of other work, unless another is named. What failed
 was then mended and run again: for how things stand, see [the second round](#the-second-round).

@@ -7,7 +7,7 @@ We suspected that idle boards follow the tables and fetch tiles all the time.
 
 ## What the trace showed
 
-`apiary-lab farm --acts steady` counts requests by verb and kind of key, for idle nodes, writers and upkeep apart. [sizing.md](../docs/sizing.md#measured-on-a-slice) has the command and the tables.
+`apiary-lab farm --acts steady` counts requests by verb and kind of key, for idle nodes, writers and upkeep apart. [sizing.md](mechanisms/sizing.md#measured-on-a-slice) has the command and the tables.
 
 **The suspicion was mostly wrong.** In five minutes an idle board looked at the tables once, for about 65 GETs and 70 KB. No tile was fetched in that time.
 But boards that start together look together: all 16 did so within the same 40 s, about 460 s into the run.

@@ -16,7 +16,7 @@ Only the last was built.
 | Each shed's machine runs DuckDB on its share | Answers would have to be combined, which is a distributed query engine. It also holds 40 machines for the check. |
 | **Run each query's own SQL on a stand-in for the table, afterwards, on one machine** | Rows are a function of the seed, so any series and time can be generated again. |
 
-The stand-ins are in [the guide](../docs/internals/large-histories.md). Three ideas keep them general.
+The stand-ins are in [the guide](mechanisms/large-histories.md). Three ideas keep them general.
 
 - **DuckDB interprets the conditions.** The oracle has it try those on `ts` on each minute, and those on series columns on a list of the series. So `ts::date = ...`, local days and joins to `fields` need no code.
 - **Totals have the form of rows with weights.** Three values have the count, mean, variance and extremes of an hour. Only the aggregates are rewritten, and joins, groups and windows stay as they were.

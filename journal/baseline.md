@@ -50,7 +50,7 @@ Three runs of the baseline alone: p50 1.2-1.3 s for look-ups, 8.8-11.5 s for rou
 ## What went wrong in measuring it
 
 - **Three benchmarks were lost** to our own time limits. Every run loaded and tidied its table afresh, which took three quarters of
-  its time, and printed only after the check. Now a bucket is [kept and copied](../docs/benchmarks.md#loading-once), a run starts in
+  its time, and printed only after the check. Now a bucket is [kept and copied](mechanisms/benchmarks.md#loading-once), a run starts in
   2 s, and figures come before the check.
 - **We expected the baseline to time out at a billion rows,** as it had once on an overloaded machine. On an idle one it answered
   everything, with 8 s to spare.

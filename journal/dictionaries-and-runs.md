@@ -1,6 +1,6 @@
 # Reading raw rows as dictionaries and runs
 
-[How it works now](../docs/internals/scans.md). Unless said otherwise, figures are CPU seconds of the whole process, on a 32-core machine at a load of 90 to 150:
+[How it works now](mechanisms/scans.md). Unless said otherwise, figures are CPU seconds of the whole process, on a 32-core machine at a load of 90 to 150:
 one node of 4 threads and 1 GiB, warm on disk, with summaries off, on the mixed run's farm of 200 million rows. DuckDB had 4 threads, its own table,
 and no limit on memory. Each is one run, or the better of two. Repeats moved by up to 30%, so only large differences count. No waits were measured.
 

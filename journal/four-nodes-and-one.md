@@ -24,7 +24,7 @@ The plan was to give each task a range of series, and have it read only their pa
 moved is in another's pages. Checksums and the cache go by column chunk. And at the farm's size, 52,000 row groups times 64 tasks times three columns is ten million requests, at the least, for one scan.
 
 [We had rejected](series-order.md#threads-and-nodes) sharing by time, since a task would need the rows before its range from however far back. It need not have them. It can put aside the
-few rows of each series that it cannot finish, with their neighbours, and the same window over only those [seams](../docs/internals/series-order.md#in-the-swarm) finishes them.
+few rows of each series that it cannot finish, with their neighbours, and the same window over only those [seams](mechanisms/series-order.md#in-the-swarm) finishes them.
 
 | way | |
 | --- | --- |

@@ -1,7 +1,7 @@
 # A second opinion on every answer, and fuzzing
 
 Summaries had been compared only with our own raw scan, on one table, and the swarm only with DataFusion. Both judges share
-most of their code with what they judge. [docs/internals/testing-answers.md](../docs/internals/testing-answers.md) says what was built instead.
+most of their code with what they judge. [docs/internals/testing-answers.md](mechanisms/testing-answers.md) says what was built instead.
 
 ## Choices
 

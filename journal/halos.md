@@ -23,7 +23,7 @@ There were three causes of the processor time, of which only the first was known
 | A halo, and tasks ask for what they lack in a second round | Some sensor is silent at some midnight in nearly every scan, so nearly every scan would pay a round. Not built. |
 | **A halo, by which both sides judge each series alike** | Chosen. Neither has to hear of the other, and what is left goes the old way. |
 
-The rule is in [the manual](../docs/internals/series-order.md#halos-and-boundaries). Four things about it were not obvious.
+The rule is in [the manual](mechanisms/series-order.md#halos-and-boundaries). Four things about it were not obvious.
 
 - **A `lag` needs the hour after as well as the hour before.** The first idea was that a task need not put its last rows aside if the next can see them in its halo. But the next day may have no row
   of that series, and then the day after needs them. A task can rule that out only by seeing enough rows beyond the seam.

@@ -319,7 +319,7 @@ Another was any 400 that mentioned the column. All six remedies are in `abcbf6b`
 
 ## Analysts
 
-The old questions hardly ask about values, and nodes kept no partial results of tables so small. [The analysts](../docs/internals/history-checker.md#the-analysts) have tables of their own.
+The old questions hardly ask about values, and nodes kept no partial results of tables so small. [The analysts](mechanisms/history-checker.md#the-analysts) have tables of their own.
 
 **Small tables with `--keep-partials always`, and not a large one with `auto`.** A DELETE would rewrite a million rows every few seconds, and DuckDB would run windows over them for every answer. So `auto`'s own choice is not tested.
 The queries that exist to make a node read a file, of the archive and of poison, now say `"partials": false`.

@@ -1,6 +1,6 @@
 # Transactions in random interleavings
 
-R2, R5, R6 and R10 were found by reading. Each needs two features to meet, and each feature had passed its own tests. We wanted [a test](../docs/internals/testing-answers.md#transactions) that finds such bugs without luck.
+R2, R5, R6 and R10 were found by reading. Each needs two features to meet, and each feature had passed its own tests. We wanted [a test](mechanisms/testing-answers.md#transactions) that finds such bugs without luck.
 
 | option | |
 | --- | --- |

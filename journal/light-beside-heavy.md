@@ -70,7 +70,7 @@ A formula by field on nodes of 2 threads, `near`, at a load of 65 on 32 cores. S
 | 38 | 0.63 (1.29) | 0.47 (0.72) |
 | 77 | 1.41 (2.24) | 0.81 (1.65) |
 
-A job costs about a quarter of a second, which is its [seven round trips](../docs/internals/jobs.md#the-life-of-a-job) and the ledger's second; planning again is a small part. Warm, the break-even is near
+A job costs about a quarter of a second, which is its [seven round trips](mechanisms/jobs.md#the-life-of-a-job) and the ledger's second; planning again is a small part. Warm, the break-even is near
 12 million rows a thread, and we spread from 5 million. We left it there: a node has cached only its own share of a large table, so running alone is usually the cold figure, and on a board or a thin link
 the break-even is lower still. We found no trip to drop that does not carry a promise. **The cost of spreading is therefore what it was.**
 

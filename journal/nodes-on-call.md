@@ -85,7 +85,7 @@ The first run had 12,464 GETs of the board while burying. We put that down to a 
 ## One write a second to a key
 
 The proxy's `r2` profile and the simulation's `--mode r2` imitate it. We have not run R2 itself, and took the harshest reading of its documents: a PUT that fails its condition still uses up the key's second.
-A plain retry would then have the losers of a race learn of it one a second, so they [read the slot instead](../docs/internals/protocol.md#when-a-key-is-busy). 400 seeds passed.
+A plain retry would then have the losers of a race learn of it one a second, so they [read the slot instead](mechanisms/protocol.md#when-a-key-is-busy). 400 seeds passed.
 
 ## A fork that the vandal found
 

@@ -3,7 +3,7 @@
 ## The problem, and how we knew
 
 An independent test tried some 250 queries from the reports of other databases' users. Nine spellings cost 5 to 100 times what a twin with the same answer did, and one was refused.
-We wrote about 90 more of the same kinds, and 16 with psycopg's parameters in two time zones. [The manual](../docs/internals/spellings.md) says what is built.
+We wrote about 90 more of the same kinds, and 16 with psycopg's parameters in two time zones. [The manual](mechanisms/spellings.md) says what is built.
 
 ## Figures
 

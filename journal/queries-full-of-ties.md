@@ -2,7 +2,7 @@
 
 The nested queries keep each column in its place and give it many values, and so seldom tempt DataFusion to spare a sort. It had been
 [found wrong](bugs/new-a-count-is-taken-for-unique.md) just there. `apiary_lab::queries::ties` nests windows, groups, pages, joins, subqueries and
-set operations over four small integers that change places, tie, and are constant or NULL. [How to run it](../docs/internals/testing-answers.md).
+set operations over four small integers that change places, tie, and are constant or NULL. [How to run it](mechanisms/testing-answers.md).
 
 DuckDB is the judge, in the one-process test with its optimiser off. That test asks each query alone, on one, two or four threads, and cut into stages,
 with hash and merge joins and with batches of 7 and 8,192 rows. It does not make anything spill.

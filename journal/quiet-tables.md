@@ -22,7 +22,7 @@ In the simulation, over four hours once their history has run out, 200 tables (h
 | A limit on each node's idle requests | The swarm's cost would still grow with tables, up to 700 times the limit. Not built. |
 | **Stretch every idle look by the number of tables, and let the node that won a version see to it** | Kept. That node knows of the change for nothing, so no news has to travel. |
 
-Duties now say which of their next rounds are due and which are routine, and only the second kind is stretched. The price is in [upkeep.md](../docs/upkeep.md#many-tables).
+Duties now say which of their next rounds are due and which are routine, and only the second kind is stretched. The price is in [upkeep.md](mechanisms/upkeep.md#many-tables).
 
 **Not mended.** A lease names every table that its node has written, so heartbeats grow until the node restarts: in that simulation, 3.1 MB written in four hours against 0.3 MB.
 Listing the tables reads every name's ledger. And dropped names still count towards the cap of 10,000.

@@ -24,7 +24,7 @@ These were weighed on paper.
 - **Stop, until a repair.** The repair has the same question to answer.
 - **End every lease.** It is safe, but one flipped bit would then cut off every write in the swarm.
 - **Make each floor safe in its own way** (kept): by GET for the settings, by a jump for the roster and the board, and for leases by letting holder and fencer each
-  notice that the floor may be too low. [The protocol](../docs/internals/protocol.md#rebuilding-the-floors) has the argument. With a fresh listing, no node that had read the entry loses its lease.
+  notice that the floor may be too low. [The protocol](mechanisms/protocol.md#rebuilding-the-floors) has the argument. With a fresh listing, no node that had read the entry loses its lease.
 
 It costs 17 bytes in each heartbeat, and no request until there is damage.
 

@@ -1,6 +1,6 @@
 # A copy of each file by series, or tiles
 
-[The manual](../docs/internals/series-copies.md) says what was built. The machine had a load of 100 to 280 throughout, and builds were only partly optimised. Trust the bytes and the requests.
+[The manual](mechanisms/series-copies.md) says what was built. The machine had a load of 100 to 280 throughout, and builds were only partly optimised. Trust the bytes and the requests.
 CPU seconds only compare with their neighbours, and no wait was measured. Each figure is from one run.
 
 ## The problem

@@ -28,7 +28,7 @@ operator keeps state for each series. All four were built, and are in commit 300
 
 A true order needs memory for every row, or a spill, or a pass over all row groups for each batch of sensors. DataFusion's operator visits all
 2,500 partitions for each batch when they interleave, and is slower than with the sort. So we needed both halves: a weaker order, which we
-call [series order](../docs/internals/series-order.md), and an operator of our own. The price is that DataFusion has no property for that order. It is
+call [series order](mechanisms/series-order.md), and an operator of our own. The price is that DataFusion has no property for that order. It is
 arranged by one rule, and an operator cannot get it by declaring a required ordering.
 
 Once the operator existed, it cost little to let it run on sorted rows too, and to serve `GROUP BY sensor, ts` from the same order.

@@ -35,7 +35,7 @@ Buckets of time took the as-of join's search from 0.17 s to 0.11. We had expecte
 
 ## All together, on release builds
 
-`apiary-lab operators --rows 30000000 --repeats 2` gave 3.1 times ClickHouse before, at a load of 30 to 60, and [3.8 times](../docs/benchmarks.md#one-query-at-a-time) with `8862165`, at 200 to 400. The percentile now ties, 36 against 35.
+`apiary-lab operators --rows 30000000 --repeats 2` gave 3.1 times ClickHouse before, at a load of 30 to 60, and [3.8 times](mechanisms/benchmarks.md#one-query-at-a-time) with `8862165`, at 200 to 400. The percentile now ties, 36 against 35.
 A node of each build was also asked at the same moment, in two rounds. These are CPU seconds:
 
 | | filter | `corr` | `lag` | islands | percentile | as-of join |

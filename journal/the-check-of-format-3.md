@@ -6,7 +6,7 @@ All shared one machine of 32 cores with builds and other tests, at a load of 120
 ## The scene `mixtures`
 
 It is new. We built it on the keyed tables, whose checks already explain every version row by row, in place of a second model. A change of columns must then change no row,
-and a `RESTORE` is the one version that no write explains. [The checker's page](../docs/internals/history-checker.md#the-mixtures) has its clients.
+and a `RESTORE` is the one version that no write explains. [The checker's page](mechanisms/history-checker.md#the-mixtures) has its clients.
 
 | build | seed, `--duration` | result |
 | --- | --- | --- |

@@ -21,7 +21,7 @@ One machine cannot say. Its slice has 42 boards, so neither the slowest of 700 n
 
 ## What ran
 
-The rig is [the usual one](../docs/internals/whole-farm.md), with 88 shards, 68 slow boards and 39,573,713,724 readings in 17,607 files. Nothing was held out. **Each figure is from one run.** The builds followed one another once, and did not take turns.
+The rig is [the usual one](mechanisms/whole-farm.md), with 88 shards, 68 slow boards and 39,573,713,724 readings in 17,607 files. Nothing was held out. **Each figure is from one run.** The builds followed one another once, and did not take turns.
 Each run of users drew other questions, since the boards keep what they have fetched. `scans` asked the same 43. One shed's machine showed a third of its time stolen by its host.
 
 | name | commit | has | packs of readings | acts |

@@ -20,7 +20,7 @@ One machine cannot say. Its slice has 42 boards, so neither the slowest of 700 n
 
 ## What ran
 
-The rig is [the usual one](../docs/internals/whole-farm.md), with 88 shards of two cores. It had 39,573,713,724 readings in 17,754 files. The corpus was `tuning.sql`, `farm.sql`, `unseen.sql` and `farm-more.sql`: nothing was held out.
+The rig is [the usual one](mechanisms/whole-farm.md), with 88 shards of two cores. It had 39,573,713,724 readings in 17,754 files. The corpus was `tuning.sql`, `farm.sql`, `unseen.sql` and `farm-more.sql`: nothing was held out.
 Unlike the run of 49dae4aa, it had 68 boards at a quarter of the speed, and other machines. So only the builds below compare fairly with each other. **Each figure is from one run,** and the builds took turns only once, on the same bucket and cards.
 
 | name | commit | has | acts |

@@ -18,7 +18,7 @@ One machine cannot say, since 700 boards would share its processors and 1.6 TB d
 
 ## What ran
 
-700 boards of 640 MiB in 40 sheds, 39,573,713,724 readings and 9,483,434,070 metrics, on `rural-queued`, as in [whole-farm.md](../docs/internals/whole-farm.md). Each figure is from one run.
+700 boards of 640 MiB in 40 sheds, 39,573,713,724 readings and 9,483,434,070 metrics, on `rural-queued`, as in [whole-farm.md](mechanisms/whole-farm.md). Each figure is from one run.
 The build was 49dae4aa with a patch that only logged each task's times. All four files of the corpus were asked, and 48 further questions that nobody had seen. Those fared no worse than the rest.
 
 **The machines were uneven.** A board had one core at most, and 0.46 when its whole shed was busy. Their hosts took 5% of the median shed's time, and 15 to 32% of seven sheds'. Real boards will be uneven too, but not in just this way.

@@ -51,7 +51,7 @@ The two did not alternate, and these buckets were loaded by six nodes where the 
 
 Nothing failed. There was time for only two pairs with `53bbaa2`. The host was short of processors in five of the six earlier runs. The extra round shows here too, as some 30 ms.
 
-`0411698` also had [one run at a billion rows](../docs/benchmarks.md#the-mixed-run). None of its 177 scans failed, where 6 of 429 did [on `c5e1b19`](the-mixed-run.md#the-figures-of-c5e1b19). The slowest were `breakdown-frequency/1`, `duplicate-messages/2` and `longest-flat-line/2`, at 14 to 16 s.
+`0411698` also had [one run at a billion rows](mechanisms/benchmarks.md#the-mixed-run). None of its 177 scans failed, where 6 of 429 did [on `c5e1b19`](the-mixed-run.md#the-figures-of-c5e1b19). The slowest were `breakdown-frequency/1`, `duplicate-messages/2` and `longest-flat-line/2`, at 14 to 16 s.
 **Its answers have no verdict:** we gave the run 800 s, and it had not finished checking by then, in spite of `--check-for 45s`. Loading and tidying took 574 s and 4,787 CPU seconds.
 
 ## The baseline, DuckDB and ClickHouse: `4ba0c2b` and `dc93bde`
@@ -76,7 +76,7 @@ Nothing failed. Time ran out during the check of the third standard run of `dc93
 
 ## Rows a CPU second
 
-[On the quiet machine](../docs/benchmarks.md#one-query-at-a-time), `0411698` did 3.88 times ClickHouse's and 6.29 times DuckDB's. A busy one had given 3.8 and 6.3, so the load was not why ClickHouse is [several times slower here than on tidy rows](operators-on-runs.md).
+[On the quiet machine](mechanisms/benchmarks.md#one-query-at-a-time), `0411698` did 3.88 times ClickHouse's and 6.29 times DuckDB's. A busy one had given 3.8 and 6.3, so the load was not why ClickHouse is [several times slower here than on tidy rows](operators-on-runs.md).
 Its codecs, the NULLs and the smaller table remain as suspects. A run without the codecs was planned, and time ran out before it.
 
 ## The farm's slice: `d81a1c9` and `54eedb80`

@@ -6,7 +6,7 @@ Do 700 boards, with processors of their own and 40 real queues, meet the targets
 its boards share one machine's processors, and each has an eighth of its share of the rows.
 
 **They do not.** Every class misses its target, two faults took queries past the 60 s, and the bill is missed. [The main run](#the-main-run) has the waits class by class,
-[sizing.md](../docs/sizing.md) the storage and the bill, and [the manual](../docs/internals/whole-farm.md) the steps. [A rehearsal on four sheds](#the-rehearsal) came first. Every figure is from one run.
+[sizing.md](../docs/sizing.md) the storage and the bill, and [the manual](mechanisms/whole-farm.md) the steps. [A rehearsal on four sheds](#the-rehearsal) came first. Every figure is from one run.
 
 ## The rig
 
@@ -75,7 +75,7 @@ In that try the medians and longest waits were 0.97 and 7.7 s for 74 look-ups, 1
 
 ## The main run
 
-This is one run of `dc93bde` on [40 sheds](../docs/internals/whole-farm.md): 700 boards of 640 MiB, 39.6 billion readings and 9.5 billion metrics. Meanwhile 300 writers flushed, 27 people asked and three more ran scans back to back.
+This is one run of `dc93bde` on [40 sheds](mechanisms/whole-farm.md): 700 boards of 640 MiB, 39.6 billion readings and 9.5 billion metrics. Meanwhile 300 writers flushed, 27 people asked and three more ran scans back to back.
 Each shed was a virtual machine with eight cores of an AMD EPYC, and their speeds vary up to twofold. A board had one core at most, and 0.46 when all were busy.
 The store was 96 shards of versitygw. In one sample the two busiest were 92% and 84% busy, so it may have added to the tails.
 A third of the questions came from the corpus's two held-out files, each of which had been asked in an earlier run.
@@ -149,7 +149,7 @@ What is shown:
 - Half of the ten read `metrics`, whose scans have about 256 tasks, so most boards have no share of them. In three of those five the asked board was also waiting for the parts of a task that it had taken over.
 - The jobs' objects were half of all requests, and 36% of the bytes read.
 
-What is guessed: that a stage waits for its slowest few tasks, and that those wait for their own uploads. A node [paces](../docs/internals/links.md) those at one window for each round trip, and sends one job's in turn.
+What is guessed: that a stage waits for its slowest few tasks, and that those wait for their own uploads. A node [paces](mechanisms/links.md) those at one window for each round trip, and sends one job's in turn.
 It also runs only two tasks at a time, so three or four jobs may queue there. Slow machines and the two busy shards would look the same from here, and averages over five minutes can hide a link that is full for ten seconds.
 To tell them apart, ask one of these questions alone, with and without pacing, and record when each task starts, uploads and ends.
 
@@ -210,7 +210,7 @@ Without the throttle, the last quarter of the rows went in within three minutes.
     apiary-lab whole-farm run --sheds ... --dir runs --name a --thinned-to 10500ms --users 9 --acts users,peak --duration 150s --lull 15s --limit 60s \
         --corpus crates/lab/corpus/tuning.sql --corpus crates/lab/corpus/farm.sql --corpus crates/lab/corpus/farm-held-out.sql
 
-This is one run of `be0d481` on [four sheds](../docs/internals/whole-farm.md): 70 boards of 640 MiB, 3.97 billion readings over six months, and eight shards of the store. Each shed was a virtual machine with eight cores of an AMD EPYC.
+This is one run of `be0d481` on [four sheds](mechanisms/whole-farm.md): 70 boards of 640 MiB, 3.97 billion readings over six months, and eight shards of the store. Each shed was a virtual machine with eight cores of an AMD EPYC.
 A board had one core at most, and 0.46 when all were busy. The links, the cards' speed, each board's share of the rows and the 300 writers were true. The numbers of boards and files were not, and the writers shared 40 boards.
 Nine users gave each link three times its share of the farm's questions, so a board was idle for about 30 s and not 100.
 
@@ -226,7 +226,7 @@ Nine users gave each link three times its share of the farm's questions, so a bo
 | write | 2 | 9,042 | 1.2 | **p99 2.1** | | | 11,709 | 1.7 | **p99 5.6** |
 
 The median scan took 136 MB down and 4 up; the other classes sent under 0.01 up. Of the 324 single questions, 40 were held out from tuning, none of them a scan. With nobody scanning, their longest look-up took 1.0 s, routine question 1.3 and value question 1.5.
-Of 641 answers, [536 were checked in full](../docs/internals/large-histories.md#checking) and none was wrong. Every row was counted right afterwards.
+Of 641 answers, [536 were checked in full](mechanisms/large-histories.md#checking) and none was wrong. Every row was counted right afterwards.
 
 The faults came at the same peak, with `--duration 90s --lull 30s --limit 2m` and no held-out questions, on a bucket that `8862165` had loaded. No live board was declared dead, and every row was counted right afterwards. Of 768 answers, 594 were checked in full, and none was wrong.
 The machines ran out of disk for caches during one or both of the first two.

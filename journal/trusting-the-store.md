@@ -75,7 +75,7 @@ Four bugs are planted for it, with the first seed that catches each: a hole take
 **A damaged heartbeat broke L1.** We took it to be like the one before it, and wrote that the worst outcome was a needless fencing. But if it was the first to name a table,
 the node expired with that lane open, and in a test its stalled ticket was then committed. A fencing after a guess now closes every table in the catalog. The names go into the fence's
 entry, so that any node, old or new, can finish it. That costs a version in every table, which is acceptable for something so rare. Tasks and pins cannot be listed, and a lost last heartbeat
-cannot be told from silence; [docs/damage.md](../docs/damage.md#holdings-that-a-heartbeat-hides) says what is not promised for those.
+cannot be told from silence; [docs/damage.md](mechanisms/damage.md#holdings-that-a-heartbeat-hides) says what is not promised for those.
 
 **Ignoring outlines without a checksum made idle writers slow.** Under a 674a16c committer they could not skip ahead, and read every version since their last write. A missing
 outline did the same. After 32 versions in a row with no usable outline, a writer now loads the table's state. That may already have its receipt, so it steps back by

@@ -240,7 +240,7 @@ One run of each at `7bd2c6b`, on the same kind of machine.
 
 ## The headline figures that e253b37 was released with
 
-This is [the mixed run](../docs/benchmarks.md#the-mixed-run): a billion untidy rows, a reading a second from each sensor, and 112 questions by an author who saw only the schemas.
+This is [the mixed run](mechanisms/benchmarks.md#the-mixed-run): a billion untidy rows, a reading a second from each sensor, and 112 questions by an author who saw only the schemas.
 Thirty people ask while 300 boards write, to 8 nodes of 4 threads and 1 GiB. All is on one idle 32-core machine, with the store 20 to 30 ms away behind a proxy.
 DuckDB had the rows in its own tables, the same cores and users, and no writers. A query fails at 60 s.
 

@@ -1,8 +1,10 @@
 # Which node reads which rows
 
+This is the manual's long account as of `bcca14fe`, without what [the manual](../../docs/README.md) still has word for word. It is not kept up to date.
+
 A long scan takes minutes if its rows must come over the sites' links, and seconds if they are on the nodes' own disks. So settled rows are put on disks at two sites
 when they are written, and tasks go to those nodes. All of this only warms [the cache](cache.md): a task that finds nothing there reads from the store.
-The code is in `crates/query/src/distributed`, and the reasons are in [the journal](../../journal/tiles-on-cards.md).
+The code is in `crates/query/src/distributed`, and the reasons are in [the journal](../tiles-on-cards.md).
 
 ## Tiles
 

@@ -1,5 +1,7 @@
 # The cache
 
+This is the manual's long account as of `bcca14fe`, without what [the manual](../../docs/README.md) still has word for word. It is not kept up to date.
+
 A scan looks for each footer and column chunk in memory, then on disk, then in the store. Data files and summaries
 never change and their keys are random, so nothing cached can be stale, and nothing needs to be told of a write.
 
@@ -45,7 +47,7 @@ Reads write nothing, and there is no index on disk.
 Settled rows are fetched for two nodes' disks when they are written, and other files are always scanned by the same nodes. [placement.md](placement.md) has the rules.
 
 This only says who is first in line. Another node takes over a task that starts late or runs long, and reads from the store.
-It [waits longer](jobs.md) for that the more it would have to fetch, and a task of a few megabytes is kept for a node that is
+It [waits longer](../../docs/internals/jobs.md) for that the more it would have to fetch, and a task of a few megabytes is kept for a node that is
 only asleep. So a scan that is sent to an idle swarm waits for it to wake, for up to 2.5 s.
 
 ## Metrics

@@ -1,6 +1,8 @@
 # Loading and checking a large history
 
-`apiary-lab history` loads [the mixed run's](../benchmarks.md#the-mixed-run) rows from many machines, and checks a run's answers without a second copy of them.
+This is the manual's long account as of `bcca14fe`, without what [the manual](../../docs/README.md) still has word for word. It is not kept up to date.
+
+`apiary-lab history` loads [the mixed run's](benchmarks.md#the-mixed-run) rows from many machines, and checks a run's answers without a second copy of them.
 The code is in `crates/lab/src/bench/mixed/history` and `oracle`.
 
     apiary-lab history create --nodes URL                                      once
@@ -22,7 +24,7 @@ The last six hours (`--as-live`) are sent as they arrived, 20 s at a time, with 
   and `load` the flag `--most-pending 200`, so that it waits while upkeep lags.
 - Every waiting writer polls its table's head hint, every 5 to 40 ms near the store. With 400 of them that is more than versitygw serves on one core.
 
-[sizing.md](../sizing.md#loading-a-history) says how long the whole farm's load takes.
+[sizing.md](sizing.md#loading-a-history) says how long the whole farm's load takes.
 
 ## Checking
 
@@ -53,4 +55,4 @@ Several machines can each check a part of the spellings, with `--share` and `--s
 - `humidity`, `battery` and counters with over 4,000 values in a day have no counts by value, so conditions on them need rows.
 - Live rows must lie within a day of the history's end.
 
-[The journal](../../journal/an-oracle-without-a-copy.md) says how the oracle was itself checked.
+[The journal](../an-oracle-without-a-copy.md) says how the oracle was itself checked.

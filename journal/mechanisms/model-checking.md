@@ -1,6 +1,8 @@
 # Model checking
 
-[The simulation](simulation.md) runs all of the coordination code along schedules chosen at random. The models in
+This is the manual's long account as of `bcca14fe`, without what [the manual](../../docs/README.md) still has word for word. It is not kept up to date.
+
+[The simulation](../../docs/internals/simulation.md) runs all of the coordination code along schedules chosen at random. The models in
 `crates/table/src/commit/model` run a small part of it along every schedule, with [stateright](https://www.stateright.rs).
 
     cargo test --release -p apiary-table --lib model -- --nocapture     about a minute of processor time
@@ -27,7 +29,7 @@ One writer has a write queue, may commit, and may be fenced. Peers commit, fence
 for any time between two requests. A slot that may have been deleted answers with anything that was ever sent to it, or with nothing,
 which covers every order of late PUTs and DELETEs. At most one stale write version differs from the true one.
 
-Every state must keep W1, W4 and L1 of [the protocol](protocol.md), and of W2 that a client is answered only from a true version. `READS` checks R1,
+Every state must keep W1, W4 and L1 of [the protocol](../../docs/internals/protocol.md), and of W2 that a client is answered only from a true version. `READS` checks R1,
 without fencing. From every state in which its lease is open, the writer must also be able to finish by itself.
 Each model must also reach the situation that it is for, such as a late commit request in a forgotten write queue.
 
@@ -61,4 +63,4 @@ table, drop it, and raise its watermark. From every state the helper alone must 
 ## Showing that they can fail
 
 The tests give the models nineteen flaws, and require a counterexample for each. Three are bugs that Apiary had: a second table that could refuse its part of a commit, a `DROP TABLE IF EXISTS` that was not
-recorded when it did nothing, and a writer that waited for ever after it had skipped its own fence. [The journal](../../journal/model-checking.md) has the figures.
+recorded when it did nothing, and a writer that waited for ever after it had skipped its own fence. [The journal](../model-checking.md) has the figures.

@@ -1,5 +1,7 @@
 # Sharing a thin link
 
+This is the manual's long account as of `bcca14fe`, without what [the manual](../../docs/README.md) still has word for word. It is not kept up to date.
+
 The boards of a shed share one modem. If a scan fills its queue, every look-up and write of that shed waits in it. So each request to the
 store is of one of three kinds. There is nothing to configure. The code is in `crates/bucket/src/pacing`, `hedge.rs`, `connections.rs` and `throttle.rs`.
 
@@ -102,10 +104,10 @@ Two such sheds take 50 writes a second, while every board scans and shuffles wit
 
 - A paced scan takes about ten GETs a megabyte, which is $4 a terabyte, and a paced upload up to 80. Urgent reads take twice the GETs of ordinary ones.
 - The delay of the two directions cannot be told apart, so a scan and a shuffle in one shed slow each other: together they take 1.6 times as long as either needs.
-- A window grows slowly, so [a few megabytes take seconds](../../journal/a-few-megabytes-on-an-idle-link.md) even on an idle link.
+- A window grows slowly, so [a few megabytes take seconds](../a-few-megabytes-on-an-idle-link.md) even on an idle link.
 - A near store behind a thin link is found out only by the first scan that fills the link, and again after ten minutes without one.
 - A store that turns slow by itself shrinks the windows too. A scan that needed 15 s at 300 ms a request took about 30.
 - A delay that begins during a transfer is taken for a queue, for up to ten minutes. If a rural store slows by 80 ms just then, uploads take four to sixteen times as long.
 - Large writes and the plans of jobs are not paced.
 
-The journal has what else was tried, for [pacing](../../journal/bulk-transfers-give-way.md), [connections](../../journal/what-connections-cost.md) and [copies](../../journal/shorter-rounds.md).
+The journal has what else was tried, for [pacing](../bulk-transfers-give-way.md), [connections](../what-connections-cost.md) and [copies](../shorter-rounds.md).

@@ -1,7 +1,9 @@
 # The whole farm on separate machines
 
-`apiary-lab whole-farm` runs 700 boards in 40 sheds on 39 billion rows, or any part of that. [The farm run](../benchmarks.md#the-farm-run) is the slice of it that fits on one machine.
-[The benchmarks](../benchmarks.md#the-whole-farm-on-separate-machines) have its figures. [Another page](large-histories.md) covers loading the rows and checking the answers.
+This is the manual's long account as of `bcca14fe`, without what [the manual](../../docs/README.md) still has word for word. It is not kept up to date.
+
+`apiary-lab whole-farm` runs 700 boards in 40 sheds on 39 billion rows, or any part of that. [The farm run](benchmarks.md#the-farm-run) is the slice of it that fits on one machine.
+[The benchmarks](benchmarks.md#the-whole-farm-on-separate-machines) have its figures. [Another page](large-histories.md) covers loading the rows and checking the answers.
 Nothing here has authentication, so use a network that you trust.
 
 | machine | how many | size | runs |
@@ -17,25 +19,16 @@ whole bucket without limits on 8401, and has its boards on 8470 and up.
 
 ## The steps
 
-    each store$  mkdir -p /data/lab; versitygw --port :7070 --access apiary-lab --secret apiary-lab-secret --keep-alive --quiet posix --io-buffer-size 65536 /data
-    shed $i$     apiary-lab whole-farm shed --number $i --listen 0.0.0.0 --shards STORE0:7070,STORE1:7070,... --cards /cards --cache-size 2500MiB
-    users$       apiary-lab history create --nodes http://SHED0:8470
-    users$       apiary-lab history totals --dir totals &
-    shed $i$     apiary-lab history load --nodes http://SHED$i:8471,...,http://SHED$i:8480 --share $i --shares 40
-    users$       apiary-lab history settle --nodes http://SHED0:8470
-    users$       apiary-lab whole-farm run --sheds SHED0,SHED1,... --dir runs --name first
-    users$       apiary-lab history check --dir totals runs/*.transcript
-
 For four sheds, give `--thinned-to 10500ms` to `run` and to every `history` command but `settle`. The six months then have a tenth of the rows, so each board has its true share.
 
 To change the build (`--binary`), end each shed with SIGTERM and start it again. The cards and the store keep their data.
 Any number of runs may follow one another, with the same `--dir` and different names. `check` needs the transcripts of all, since they are the record of the live rows. So let a run end by itself.
 
-These machines have 430 cores, so each minute takes about 7 core-hours. [700 were too few](../../journal/the-whole-farm.md#what-was-run-and-what-was-not) for a load, every act and the check.
+These machines have 430 cores, so each minute takes about 7 core-hours. [700 were too few](../the-whole-farm.md#what-was-run-and-what-was-not) for a load, every act and the check.
 
 ## The acts
 
-`run` plays [the same acts](../benchmarks.md#the-acts) as the slice, and prints the same tables. Its defaults are longer, and each act begins with 45 s of ingest. `runs/NAME.json` has every figure.
+`run` plays [the same acts](benchmarks.md#the-acts) as the slice, and prints the same tables. Its defaults are longer, and each act begins with 45 s of ingest. `runs/NAME.json` has every figure.
 
 During the acts each board's four threads are held to one core, which it shares with one or two others. Two sheds and one other board in twenty are slow, unless `run` has `--even`.
 That needs a control group for each board, so start the sheds as root. Without one a slow board has only a slow card, and every act says so.

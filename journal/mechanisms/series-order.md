@@ -1,5 +1,7 @@
 # Windows by series
 
+This is the manual's long account as of `bcca14fe`, without what [the manual](../../docs/README.md) still has word for word. It is not kept up to date.
+
 `lag(x) OVER (PARTITION BY sensor ORDER BY ts)` is how one asks about counters, gaps, spikes and runs. A database usually sorts all rows
 for it. Apiary reads them in the order in which they are stored, and keeps a little state for each sensor. `EXPLAIN` shows when it does:
 
@@ -8,7 +10,7 @@ for it. Apiary reads them in the order in which they are stored, and keeps a lit
         ScanExec: table=readings, files=12, columns=[ts, sensor, rain_tips], series_order=[sensor] by ts
 
 The code is in `crates/exec/src/scan/series_order` and `optimizer/series_order`, and the reasons are in
-[the journal](../../journal/series-order.md).
+[the journal](../series-order.md).
 
 ## Series order
 
@@ -114,7 +116,7 @@ So a halo that is too narrow costs only time. Its rows count for nothing in [the
 | for a scan | if its tiles are not on cards; or if its files last over three hours, unless a frame is long |
 
 A frame is *long* if it reaches over 64 rows, or goes by time and needs boundaries. It is shared by time only if the window can have a halo.
-The code is in `optimizer/series_order/window/{halo,ends,stretch}.rs` and `distributed/halos.rs`, and the reasons are in [the journal](../../journal/halos.md).
+The code is in `optimizer/series_order/window/{halo,ends,stretch}.rs` and `distributed/halos.rs`, and the reasons are in [the journal](../halos.md).
 
 ## Tests
 

@@ -1,6 +1,8 @@
 # How raw rows are read
 
-When no [summary](summaries.md) can answer, the rows have to be read. The code is in `crates/exec/src/scan` and `crates/planner/src/optimizer/fusion`.
+This is the manual's long account as of `bcca14fe`, without what [the manual](../../docs/README.md) still has word for word. It is not kept up to date.
+
+When no [summary](../../docs/internals/summaries.md) can answer, the rows have to be read. The code is in `crates/exec/src/scan` and `crates/planner/src/optimizer/fusion`.
 
 A compacted file has a row group for each slice of time, and within that its rows are in order of series and then time. Parquet stores most
 columns as keys into a dictionary. So the columns that name a series are a few long *runs* of one key, and a reading that is rounded has a few hundred
@@ -62,7 +64,7 @@ so it holds only the latest groups of each series. The count is a `count`, or a 
 | `DISTINCT`, or the grouping under a `count(DISTINCT ...)`, of times beside integers or texts | `DistinctExec` | It keeps a bit for each series and bucket, and yields runs of one series. | A partition has 4,096 rows, and its bits fit in 4 MiB. |
 | a sort by series and then by a number or a time | `BulkExec` | It sorts the runs by their keys, and then each series by itself. | The query runs on one node, and the rows fit in memory. |
 
-[`apiary-lab operators`](../benchmarks.md#one-query-at-a-time) measures rows a CPU second.
+[`apiary-lab operators`](benchmarks.md#one-query-at-a-time) measures rows a CPU second.
 
 ## None, all, or undecided
 

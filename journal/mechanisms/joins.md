@@ -1,5 +1,7 @@
 # Joins and subqueries
 
+This is the manual's long account as of `bcca14fe`, without what [the manual](../../docs/README.md) still has word for word. It is not kept up to date.
+
 Most joins here put a few rows (fields, events, the twenty weakest batteries) beside very many readings. The aim is that such a
 query reads only the readings that can match, however it is written.
 
@@ -16,8 +18,8 @@ and it is not run again. Its values then become a filter on the other side of th
 | `r.moisture < c.wilting_point` | the loosest of the limits |
 
 `r.ts - e.ended < INTERVAL '1 hour'` and `abs(extract(epoch FROM r.ts - e.ended)) < 60` are first solved for `r.ts`. The filter is pushed
-through whatever lies below, such as a window by sensor, and [summaries](summaries.md) are chosen with it in place. It counts in
-deciding whether the query is light, and whether to [spread](queries.md) it.
+through whatever lies below, such as a window by sensor, and [summaries](../../docs/internals/summaries.md) are chosen with it in place. It counts in
+deciding whether the query is light, and whether to [spread](../../docs/internals/queries.md) it.
 
 A part is run only if it is light work, and used only if it comes to at most 16,384 rows and 512 KiB. There are two chances:
 

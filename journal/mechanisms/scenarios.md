@@ -1,7 +1,9 @@
 # Scenarios
 
+This is the manual's long account as of `bcca14fe`, without what [the manual](../../docs/README.md) still has word for word. It is not kept up to date.
+
 `checker/scenarios/` has the scripts of [the history checker](history-checker.md). Each sets up one corner on a swarm of its own, and returns what it expected and what it got.
-They judge [the promises](promises.md) and reproduce [the bugs](../../journal/bugs). In a docstring, a number after P is a promise, and one after B is a bug.
+They judge [the promises](../../docs/internals/promises.md) and reproduce [the bugs](../bugs). In a docstring, a number after P is a promise, and one after B is a bug.
 
     alias checker='target/tools/checker/bin/python -m checker'
     checker --scenarios quick                     those of quick.txt, which `cargo xtask test` plays
@@ -28,7 +30,7 @@ def a_lost_reply_does_not_double_a_row(s: Swarm, t: str) -> tuple[int, int]:
     return 2, s.count(t)
 ```
 
-The store and the proxy are [the lab's](lab.md), with the profile `jittery`, and `s.rule` makes an [injection](lab.md#injections). The scenario starts its own nodes.
+The store and the proxy are [the lab's](../../docs/internals/lab.md), with the profile `jittery`, and `s.rule` makes an [injection](../../docs/internals/lab.md#injections). The scenario starts its own nodes.
 An assertion says that the fault struck, and one that fails gives COULD NOT RUN.
 
 Many scenarios find objects by today's keys, or wait for today's timings. One that could not run after a change of format has shown nothing, and one that

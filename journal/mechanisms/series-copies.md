@@ -1,5 +1,7 @@
 # Copies by series
 
+This is the manual's long account as of `bcca14fe`, without what [the manual](../../docs/README.md) still has word for word. It is not kept up to date.
+
 A data file is in slices of time, each of which has every sensor. A large one also has a *copy*: the same rows in order of series, and packed.
 Scans read it in the file's place wherever that is cheaper. There is nothing to create or refresh, and other Delta readers do not see it.
 
@@ -7,13 +9,13 @@ Scans read it in the file's place wherever that is cheaper. There is nothing to 
 
     ScanExec: table=readings, files=13, partitions=4, columns=[ts, sensor, moisture], series_copies=10
 
-The code is in `crates/table/src/series_copy` and `crates/exec/src/scan/copy`. [The journal](../../journal/series-copies.md) has the reasons and the measurements.
+The code is in `crates/table/src/series_copy` and `crates/exec/src/scan/copy`. [The journal](../series-copies.md) has the reasons and the measurements.
 
 ## Which files have one
 
 Compaction, `DELETE` and `UPDATE` write a copy of each sorted file of 262,144 rows or more, if the table has `series`. It is `summaries/<t>/<the file's name>.series`,
-and the tag `apiary.seriesCopy` names it in the commit that adds the file. It is checked, backed up, repaired and collected as [summaries](summaries.md) are, so deleted rows
-leave it when they leave the file's history. Upkeep writes older files again to give them one, eight at a time, and also those that a [correction](../keys.md#limits) has rewritten.
+and the tag `apiary.seriesCopy` names it in the commit that adds the file. It is checked, backed up, repaired and collected as [summaries](../../docs/internals/summaries.md) are, so deleted rows
+leave it when they leave the file's history. Upkeep writes older files again to give them one, eight at a time, and also those that a [correction](keys.md#limits) has rewritten.
 
 | there is no copy | if |
 | --- | --- |
@@ -46,7 +48,7 @@ Each series has a base of its own, so a value takes the bits that its noise need
 | two fifths or more of a file's time | the copy |
 | a fortieth or more of the files' time, and over eight million rows, as tasks on nodes with cards | the copies |
 | less than that, or the first or last rows in time | Parquet |
-| a share of the series, as a [task](queries.md) may | that share of the copy. Files without one are read whole and filtered |
+| a share of the series, as a [task](../../docs/internals/queries.md) may | that share of the copy. Files without one are read whole and filtered |
 | [series order](series-order.md) by the hashed column | the copies, in passes that each have a share of the series and hold about 32 MiB. Each pass reads the other files again, so if those are many it reads only Parquet. Tasks count only the passes of one tile |
 
 The choice depends only on the ledger and the query, so all tasks of a job make the same one.

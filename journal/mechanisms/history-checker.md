@@ -1,6 +1,8 @@
 # The history checker
 
-`checker/` runs real nodes under load and faults, records what clients send and get back, and judges the record against [the promises](promises.md).
+This is the manual's long account as of `bcca14fe`, without what [the manual](../../docs/README.md) still has word for word. It is not kept up to date.
+
+`checker/` runs real nodes under load and faults, records what clients send and get back, and judges the record against [the promises](../../docs/internals/promises.md).
 Its rules were written from the documents and the running program, without reading the implementation.
 
     cargo build --release && cargo xtask tools
@@ -27,7 +29,7 @@ and the run fails. Every server takes free ports, so runs can go side by side.
 
 ## How a run goes
 
-Real nodes run in [the lab](lab.md). A third of them hand every query to the swarm, and a third none. The main table starts with
+Real nodes run in [the lab](../../docs/internals/lab.md). A third of them hand every query to the swarm, and a third none. The main table starts with
 600,000 rows and a `history` of 10 s, and `--sweep` is 30 s. Clients write, resend, make mistakes, delete and ask; it gains a column on the way. A side table is altered, dropped and made again
 under its writers. Another keeps rows and keys for 15 s, one is made by line protocol, and one never changes, and is asked of each
 node that has just restarted, so that its disk is read.
@@ -112,7 +114,7 @@ since a real store has processors of its own. Without it they compete with the n
 | disk | 25 GB under `TMPDIR`, and 1 GB for `FOLDER`. |
 | time | Allow 100 minutes: a few to begin, 60 of faults, up to 25 for the audits and the poison, and about 10 to judge. |
 
-The memory and the times are estimates from [smaller and earlier runs](../../journal/the-hour-on-a-machine-of-its-own.md). Nothing is printed until the end. The record is whole once `FOLDER` has `crashes.jsonl.gz`,
+The memory and the times are estimates from [smaller and earlier runs](../the-hour-on-a-machine-of-its-own.md). Nothing is printed until the end. The record is whole once `FOLDER` has `crashes.jsonl.gz`,
 and `--recheck FOLDER` then judges it again. Do not put the run under `timeout`: what clients saw is saved only at the end.
 
 ## Stories
@@ -132,7 +134,7 @@ The observer notes the rows that each version gains and loses. The checker then 
 Every version must have such an explanation, no write may be needed for two, and each acknowledged write must be part of one or have had nothing to change.
 A write whose rows are the same after its version as before passes if the version is shared, and acknowledged writes that no other version needs set them all back.
 Lines that come again may put back a missing point whole, or fill the fields that one has not had since it was deleted, and may change nothing else. They must do both,
-as far back as [a node looks for the deletion](../../journal/bugs/R14-points-are-mixed-up.md).
+as far back as [a node looks for the deletion](../bugs/R14-points-are-mixed-up.md).
 `the_keyed_writes_prove_something` fails a run in which no rows, points, counters or transactions were written.
 
 ## The analysts
@@ -144,7 +146,7 @@ answers must be equal, except that means and the like may differ by 10⁻⁸, or
 
 Just before each question the same node is asked to `EXPLAIN` it, and that counts if it names the version that is then read. A long run and the scene `analyses` fail unless there were such answers
 from histograms, from kept partial results and from windows in series order, and the proxy saw a partial result fetched. A plan is not proof that a query kept to it, so the checker was also
-tried on [builds with planted bugs](../../journal/independent-checks.md#planted-bugs).
+tried on [builds with planted bugs](../independent-checks.md#planted-bugs).
 
 ## Scenes
 

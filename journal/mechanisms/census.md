@@ -1,5 +1,7 @@
 # The census
 
+This is the manual's long account as of `bcca14fe`, without what [the manual](../../docs/README.md) still has word for word. It is not kept up to date.
+
 `checker/census/` has the clients that `--full` adds to a run of [the history checker](history-checker.md). The other clients' tables are judged with the help of
 an observer of the ledgers. These are judged only by what clients were told, so a mistake in reading the ledger cannot hide a lost row from both.
 
@@ -23,7 +25,7 @@ For each broken rule, the report counts the faults that held the client's own no
 
 ## What can be left out
 
-`--without` takes any of these. B1 and the like are [bugs](../../journal/bugs).
+`--without` takes any of these. B1 and the like are [bugs](../bugs).
 
 | kind | what happens | rules |
 | --- | --- | --- |

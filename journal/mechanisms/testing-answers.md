@@ -1,9 +1,11 @@
 # Generated queries, and fuzzing
 
-Three commands look for wrong answers and for crashes: `answers` and `fuzz` of [the lab](lab.md), and `apiary-sqllogictest`. They know a
+This is the manual's long account as of `bcca14fe`, without what [the manual](../../docs/README.md) still has word for word. It is not kept up to date.
+
+Three commands look for wrong answers and for crashes: `answers` and `fuzz` of [the lab](../../docs/internals/lab.md), and `apiary-sqllogictest`. They know a
 node only as a program, so `--binary` points them at any build. The test suite runs a little of the first two; run more, with another
 `--seed`, after any change to planning, summaries, scans or a parser. The journal lists what they found
-[at first](../../journal/generated-queries-and-fuzzing.md) and [with Postgres](../../journal/two-judges.md).
+[at first](../generated-queries-and-fuzzing.md) and [with Postgres](../two-judges.md).
 
     cargo build --release
     target/release/apiary-lab answers --seed 100 --farms 16 --tables 32 --nested 10000 --ties 10000
@@ -55,7 +57,7 @@ The other three generators use forms that Postgres lacks, and DuckDB alone judge
 text and booleans. It has NULLs, NaN, infinities, negative zeros, sums that overflow, equal and NULL times, stray years, and
 series that move or fall silent. Its rows are minutes or months apart, around changes of the clocks in six zones, a leap day, or
 the start of 1970. Between four rounds of questions it gets late rows, two `DELETE`s and a new column, and real upkeep compacts it.
-One question in six is in [the SQL of time series](../time-series.md), which DuckDB is asked in plain SQL where it lacks that.
+One question in six is in [the SQL of time series](../../docs/time-series.md), which DuckDB is asked in plain SQL where it lacks that.
 Each shape of question comes twice with other constants, and some come again after a write and in the next round.
 
 **Nested queries** are joins, set operations, windows, subqueries and recursion, in any order, over small tables of many files.
@@ -65,12 +67,10 @@ That tempts an optimiser to spare a sort, a limit or a join. The test `queries_f
 get plans that small tables do not get on a node: one to four threads, partitioned and merge joins, batches of seven rows, and many stages.
 `APIARY_TEST_QUERIES=FIRST..END` gives it other seeds.
 
-Where the two dialects [differ by design](../sql.md#deliberate-differences), DuckDB is asked for Apiary's meaning in other words. A report
+Where the two dialects [differ by design](../../docs/sql.md#deliberate-differences), DuckDB is asked for Apiary's meaning in other words. A report
 quotes both texts. `--seed N --tables 1` gives one table the same rows and questions again, though upkeep may cut other files.
 
 ## Transactions
-
-    SEED=1000 STORIES=1500 cargo test --release --workspace --test clients interleaved
 
 In each story two or three connections to two nodes take 60 turns at random: statements, transactions, savepoints, upserts, views, changes of columns, drops, resends and hang-ups.
 A real Postgres runs each statement on the rows that its connection should see, and [a model](../../crates/apiary/tests/clients/ideal.py) keeps what each transaction holds.

@@ -1,6 +1,8 @@
 # Kept partial results
 
-[Summaries](summaries.md) are made before anybody asks, so they cannot foresee a formula of several readings, a correlation, or a condition
+This is the manual's long account as of `bcca14fe`, without what [the manual](../../docs/README.md) still has word for word. It is not kept up to date.
+
+[Summaries](../../docs/internals/summaries.md) are made before anybody asks, so they cannot foresee a formula of several readings, a correlation, or a condition
 on one column with an aggregate of another. Such a question reads raw rows the first time. What it computes of them is then left in the bucket,
 and the next question of the same *shape*, on any node and over any range of time, reads only the rows that none has read before.
 
@@ -34,15 +36,6 @@ Every other constant is part of the shape. So `field = 7` and `field = 8` share 
 to answer for one would make the first asking a hundred times slower. An upgrade starts afresh, and so does any write to a joined table.
 
 ## Why the answers are exact
-
-**K1. A cell is never stale.** It is of certain files, which never change. A period is read only if every file that went into it is one that the query
-would have read. So compaction and `DELETE` spoil just the periods of the files that they replace, and a file of late rows spoils none: it is read beside them.
-
-**K2. Each period of each file is taken once:** from one kept object, or computed to be kept, or read raw with the query's own conditions.
-A period that the range cuts through is always read raw.
-
-**K3. Only a whole result is kept.** The cells pass through one operator, which writes them once every partition of its input has ended without an
-error. In the swarm that operator is in one task or on the answering node, behind [the proof](queries.md#the-proof).
 
 An object has the checksums of any data file, and its own key in its footer. One that cannot be opened is passed over. One that fails while it is read is
 deleted, and the query starts again without any. `apiary check` names them as harmless, and backups leave them out.

@@ -1,5 +1,7 @@
 # Other words for the same question
 
+This is the manual's long account as of `bcca14fe`, without what [the manual](../../docs/README.md) still has word for word. It is not kept up to date.
+
 Files, pages and summaries are chosen by lists of series, ranges of time and orders by time. Programs write those in many ways, and the planner
 puts them in the plain form. No answer changes. Paths are under `crates/planner/src/optimizer`, unless they name the dialect.
 
