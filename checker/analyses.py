@@ -49,7 +49,7 @@ def _by(random: Random, columns: str, where: str = "true", keys: list[str] = _KE
 
 
 def of_values(random: Random, wide: bool) -> dict[str, Question]:
-    """docs/internals/summaries.md, under "Values"."""
+    """journal/mechanisms/summaries.md, under "Values"."""
     c, fraction = _limit(random), random.choice([0.125, 0.25, 0.75, 0.875])
     beyond = f"r.value {random.choice(['<', '<=', '>', '>='])} {c}"
     way = random.choice(["ASC", "DESC"])
@@ -113,7 +113,7 @@ def of_values(random: Random, wide: bool) -> dict[str, Question]:
 
 
 def of_several_readings(random: Random, wide: bool) -> dict[str, Question]:
-    """docs/internals/partials.md. No summary can answer these."""
+    """journal/mechanisms/partials.md. No summary can answer these."""
     keys, product = ["r.field", "date_trunc('day', r.ts)"], "count(*) AS n, sum(r.value * r.tips) AS total"
     clock = random.choice(["extract(hour FROM r.ts) < 12", "extract(minute FROM r.ts) < 7"])
     formula = f"{random.choice(['sum', 'min', 'max'])}(r.value {random.choice('+-')} r.tips)"
@@ -156,7 +156,7 @@ def of_several_readings(random: Random, wide: bool) -> dict[str, Question]:
 
 
 def of_events(random: Random, _: bool) -> dict[str, Question]:
-    """docs/internals/joins.md, and ASOF JOIN. An event is moved to the minute, where a reading has just the same time."""
+    """journal/mechanisms/joins.md, and ASOF JOIN. An event is moved to the minute, where a reading has just the same time."""
     events = "(SELECT batch, seq, field, sensor, value, date_trunc('minute', ts) AS ts FROM {e}) e"
     key, left = random.choice(["r.field = e.field", "r.sensor = e.sensor"]), random.choice(["", "LEFT"])
     during = (
@@ -202,7 +202,7 @@ def of_events(random: Random, _: bool) -> dict[str, Question]:
 
 
 def of_neighbours(random: Random, _: bool) -> dict[str, Question]:
-    """docs/internals/series-order.md. Weighing by `seq` shows a value that has gone to the wrong row."""
+    """journal/mechanisms/series-order.md. Weighing by `seq` shows a value that has gone to the wrong row."""
     series = _SERIES + random.choice(["", "", " DESC"])
     daily = "PARTITION BY r.sensor, date_trunc('day', r.ts)"
     windows = {

@@ -163,7 +163,7 @@ class HarshFaults:
             disks.nick(self.lab.disk(node), random)
 
     def _delete_cache(self, random: Random, _: list[Node]) -> None:
-        """docs/cache.md lets it be deleted at any time. Another fault may be moving the disk of a node that it holds."""
+        """docs/farm.md lets it be deleted at any time. Another fault may be moving the disk of a node that it holds."""
         if well := [node for node in self.lab.nodes if node.index not in self.lab.harmed]:
             shutil.rmtree(self.lab.disk(random.choice(well)), ignore_errors=True)
 

@@ -12,7 +12,7 @@
 //! - [`joint`]: attempts at one transaction on two tables, which others finish or drop.
 //!
 //! Each model can be given a flaw, and a test shows that the checker finds it.
-//! `docs/internals/model-checking.md` says what is abstracted, and how to search further.
+//! `docs/internals/testing.md` says what is abstracted, and how to search further.
 
 mod joint;
 mod keys;
