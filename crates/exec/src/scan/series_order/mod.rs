@@ -156,13 +156,19 @@ impl ScanExec {
     /// Fresh files all overlap, since each has a few late rows, and at a few thousand rows a second they pass the
     /// limit. If it `has_tiles`, only one task holds them whole, and that one can [sort](Self::in_any_order) if it
     /// must. But the readers of all shares may look through them, which must not outweigh the rest of the scan.
+    /// Of a copy each reads only its own share.
     pub fn overlaps_little(&self, has_tiles: bool) -> bool {
         if self.snapshot().is_none() {
             return false;
         }
-        let rows = most_parquet_at_one_instant(&self.files, |_| 1);
-        rows * estimate::row_bytes(self.columns()) as u64 <= MAX_OVERLAP_BYTES
-            || has_tiles && rows * super::Share::STORED as u64 <= effort_rows(&self.files)
+        let row_bytes = estimate::row_bytes(self.columns()) as u64;
+        let readers = |file: &ScanFile| match file.copy {
+            Some(_) if self.selection.is_on_cards => 1,
+            _ => super::Share::STORED as u64,
+        };
+        most_parquet_at_one_instant(&self.files, |_| row_bytes) <= MAX_OVERLAP_BYTES
+            || has_tiles
+                && most_parquet_at_one_instant(&self.files, readers) <= effort_rows(&self.files)
     }
 
     /// The same rows in no order, which takes no memory for files that overlap. `None` if it has no order, or

@@ -29,12 +29,17 @@ pub(in crate::scan) fn passes<'a>(
             .filter_map(|file| Some((file, rows(file, file.copy.as_ref()?) * row_bytes)));
         most_bytes_at_one_instant(held)
     };
+    let is_key = order.keys.iter().any(|&key| schema.field(key).name() == column);
+    // Without the copies, every task would fetch all series from the store. With them, at worst a few tasks
+    // hold too much, and those sort their own rows.
+    let stays_on_cards = selection.is_on_cards && is_key;
     // However many passes there are, one of them has all the rows of the commonest value. Those are long
     // runs, so the columns that name a series take no room.
     let series = &snapshot.definition().options.series;
     let readings = schema.fields().iter().filter(|field| !series.contains(field.name()));
     let readings = Schema::new(Vec::from_iter(readings.cloned()));
-    (most_held(&readings, &|_, copy| copy.most_rows.into()) <= 2 * PASS_BYTES).then_some(())?;
+    (stays_on_cards || most_held(&readings, &|_, copy| copy.most_rows.into()) <= 2 * PASS_BYTES)
+        .then_some(())?;
     let is_timed =
         skipping::times_by_series(snapshot.definition(), selection.filter.as_ref()).is_some();
     let bytes = most_held(schema, &|file, copy| {
@@ -43,19 +48,17 @@ pub(in crate::scan) fn passes<'a>(
         ((file.rows as f64 * fraction) as u64).min(timed.unwrap_or(u64::MAX))
     });
     let passes = bytes.div_ceil(PASS_BYTES).next_power_of_two() as usize;
-    if passes == 1 {
-        return Some(Vec::new());
-    }
     // Each pass reads all of every other file.
     let is_shared = |file: &&ScanFile| file.copy.as_ref().is_some_and(|it| it.column == column);
     let shared: u64 = files.iter().filter(is_shared).map(|file| file.rows).sum();
     let others = files.iter().map(|file| file.rows).sum::<u64>() - shared;
-    let is_key = order.keys.iter().any(|&key| schema.field(key).name() == column);
+    let paying = (1 + shared / others.max(1)).min(4 * Share::STORED as u64) as usize;
     // A task will make only the passes of its own tiles.
     let is_to_be_cut =
         selection.is_for_tasks && selection.shares.is_empty() && selection.portions.is_none();
-    let own_passes = if is_to_be_cut { passes.div_ceil(Share::STORED) } else { passes };
-    let pays = own_passes <= 4 * Share::STORED && others * (own_passes as u64 - 1) <= shared;
+    let most_passes = (1 << paying.ilog2()) * if is_to_be_cut { Share::STORED } else { 1 };
+    (stays_on_cards || passes == 1 || is_key && passes <= most_passes).then_some(())?;
+    let passes = passes.min(most_passes);
     let share = |pass| (column, selection.share_of(column).part(pass, passes));
-    (is_key && pays).then(|| (0..passes).map(share).collect())
+    Some(if passes == 1 { Vec::new() } else { (0..passes).map(share).collect() })
 }

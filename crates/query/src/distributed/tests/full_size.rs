@@ -12,7 +12,7 @@ use crate::distributed::{Home, Homes, Spread};
 pub(super) const FILES: i64 = 13_105;
 pub(super) const FILE_SECONDS: i64 = 1_200;
 const NODES: usize = 700;
-const COPY_TAG: &str = "apiary.seriesCopy";
+pub(super) const COPY_TAG: &str = "apiary.seriesCopy";
 
 /// A table of so many `files` with copies, each of so many `seconds` and `rows`, of which one sensor has a tenth.
 /// After them come some `fresh` ones of two million rows that have no copy, and overlap.
@@ -55,6 +55,20 @@ pub(super) fn repeat_entries(
             file
         };
         *all = (0..files + fresh).map(file).collect();
+    });
+}
+
+/// Has each file of `table` begin at the midnight before its first row, in row groups of an hour, as the pieces do
+/// that a load leaves when it comes from many sides at once.
+pub(super) fn overlap_within_days(rig: &mut Rig, table: &str) {
+    rig.edit_files(table, |all| {
+        for file in all.iter_mut().filter(|it| it["tags"][COPY_TAG] != "null") {
+            let mut stats: Value = file["stats"].as_str().unwrap().parse().unwrap();
+            let day = &stats["minValues"]["ts"].as_str().unwrap()[..10];
+            stats["minValues"]["ts"] = format!("{day}T00:00:00Z").into();
+            file["stats"] = stats.to_string().into();
+            file["tags"]["apiary.sliceMinutes"] = "60".into();
+        }
     });
 }
 
@@ -234,5 +248,30 @@ async fn a_table_whose_upkeep_is_hours_behind_is_not_cut_into_tiles() {
         let plan = rig.plan(sql, farm(1)).await.unwrap();
         let text = plan.explain(&rig.context()).await.unwrap();
         assert!(!text.contains("Some days of some series"), "{sql}\n{text}");
+    }
+}
+
+/// The farm's machines fill a file in four hours, and the busiest of them has a tenth of it.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn large_files_that_overlap_are_merged_from_the_cards_without_a_sort() {
+    let mut rig = history(6 * 182, 14_400, 14_400 * 600, 1).await;
+    overlap_within_days(&mut rig, "t");
+    for (keys, rows) in [
+        ("sensor", "t WHERE field = 3"),
+        ("sensor, field", "t WHERE field = 3 AND ts BETWEEN '1970-01-15 03:12' AND '1970-06-14'"),
+        ("sensor, field", "t"),
+        ("sensor", "t WHERE ts BETWEEN '1970-02-01' AND '1970-02-01 23:00'"),
+    ] {
+        let sql = format!(
+            "SELECT sensor, date_trunc('week', ts), sum(step * id) FROM
+               (SELECT *, x - lag(x) OVER (PARTITION BY {keys} ORDER BY ts) AS step FROM {rows}) GROUP BY 1, 2"
+        );
+        let plan = rig.plan(&sql, farm(1)).await.unwrap();
+        let text = plan.explain(&rig.context()).await.unwrap();
+        let scanning = text.split_once("Stage 1").unwrap().0;
+        for wanted in ["Some days of some series", "series_copies=", "series_order="] {
+            assert!(plan.stages()[0].has_parts && scanning.contains(wanted), "{sql}\n{text}");
+        }
+        assert!(!scanning.contains("SortExec"), "{sql}\n{text}");
     }
 }

@@ -10,9 +10,12 @@ use bytes::Bytes;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
+use serde_json::Value;
 
 use super::copies::{files, rig_of, sizes};
+use super::full_size::COPY_TAG;
 use super::rig::speeds;
+use super::series::plans_that_agree;
 use crate::distributed::Joins;
 use crate::distributed::choice::Approach;
 use crate::distributed::sizes::Sizes;
@@ -148,6 +151,23 @@ async fn generated_scans_agree_whatever_has_become_of_the_copies() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
 async fn generated_stacks_of_windows_agree_whatever_has_become_of_the_copies() {
     check_on(files(), stacked_query).await;
+}
+
+/// By its entry in the ledger, each copy has more rows of one sensor than a single node would hold.
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn tasks_merge_overlapping_copies_however_busy_a_sensor_is() {
+    let mut rig = rig_of(files()).await;
+    rig.edit_files("t", |all| {
+        for tag in all.iter_mut().filter_map(|file| file.get_mut("tags")?.get_mut(COPY_TAG)) {
+            let mut copy: Value = tag.as_str().unwrap().parse().unwrap();
+            copy.get_mut("most").into_iter().for_each(|rows| *rows = 3_000_000.into());
+            *tag = copy.to_string().into();
+        }
+    });
+    let sql = "SELECT count(it), sum(id % 101 * it) FROM
+                 (SELECT id, lag(x) OVER (PARTITION BY sensor ORDER BY ts, id) AS it FROM t WHERE field < 4)";
+    let text = &plans_that_agree(&mut rig, sql, &[sizes(0)]).await[0];
+    assert!(text.contains("series_copies=3, series_order="), "{text}");
 }
 
 pub(super) async fn check_on(files: [Vec<RecordBatch>; 2], query: fn(&mut ChaCha8Rng) -> String) {
