@@ -24,6 +24,15 @@ pub(super) enum Origin {
     SmallTable,
 }
 
+impl Origin {
+    pub(super) fn in_large_table(&self) -> Option<&str> {
+        match self {
+            Origin::Table(name) => Some(name),
+            Origin::SmallTable => None,
+        }
+    }
+}
+
 /// The scan of the large table.
 pub(super) struct Source<'a> {
     pub(super) table: &'a PinnedTable,
@@ -64,10 +73,7 @@ pub(super) fn table_columns(
     keys: Vec<Column>,
 ) -> Result<Option<(Source<'_>, Vec<String>)>> {
     let Some((source, origins)) = origins(plan, keys)? else { return Ok(None) };
-    let names = origins.into_iter().map(|origin| match origin {
-        Origin::Table(name) => Some(name),
-        Origin::SmallTable => None,
-    });
+    let names = origins.iter().map(|origin| origin.in_large_table().map(String::from));
     Ok(names.collect::<Option<_>>().map(|names| (source, names)))
 }
 

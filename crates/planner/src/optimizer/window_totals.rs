@@ -15,22 +15,24 @@
 //! them. Reading them twice costs far less, and the aggregate can often be had from summaries.
 //!
 //! With both series and buckets among its keys, the stored order serves a window as it is. [Tasks](rewrite_for_tasks)
-//! still join if a partition lies on several tiles, as a field's hour or a sensor's local day does.
+//! still join if a partition lies on several tiles, as a field's hour or a sensor's local day does. They also join
+//! for the value of a partition's first or last row, and for totals of what a `lag` or a `lead` has found.
 
 use apiary_dialect::session::optimize_again;
 use apiary_dialect::time_series;
 use apiary_exec::tree::Walk;
 use datafusion::common::tree_node::Transformed;
-use datafusion::common::{Column, ExprSchema, JoinType, NullEquality, Result};
-use datafusion::execution::SessionState;
-use datafusion::logical_expr::expr::{AggregateFunction, WindowFunction};
+use datafusion::common::{Column, DFSchema, ExprSchema, JoinType, NullEquality, Result};
+use datafusion::execution::{FunctionRegistry, SessionState};
+use datafusion::logical_expr::expr::{AggregateFunction, NullTreatment, WindowFunction};
 use datafusion::logical_expr::{
-    Expr, ExprSchemable, LogicalPlan, LogicalPlanBuilder, Projection, Window,
-    WindowFunctionDefinition,
+    Expr, ExprSchemable, LogicalPlan, LogicalPlanBuilder, Projection, Window, WindowFrame,
+    WindowFrameBound, WindowFunctionDefinition,
 };
 
-use super::column_origins::{Origin, Source, origins, table_columns};
+use super::column_origins::{Origin, Source, origins};
 use super::fusion::grain::usual_micros;
+use super::running_totals::Neighbours;
 use super::series_order::bucket_of;
 
 /// A table with fewer rows is sorted in less time than it takes to plan again.
@@ -43,9 +45,16 @@ const SHORTEST_BUCKET_MICROS: u64 = 60_000_000;
 /// some of its rows.
 type Suits<'a> = &'a dyn Fn(&LogicalPlan, &[WindowFunction], bool) -> Result<bool>;
 
+#[derive(Clone, Copy)]
+struct Rule<'a> {
+    state: &'a SessionState,
+    is_for_tasks: bool,
+    suits: Suits<'a>,
+}
+
 /// `plan`, which is optimised, with every such window replaced, if it has any.
 pub(super) fn rewrite(state: &SessionState, plan: &LogicalPlan) -> Result<Option<LogicalPlan>> {
-    rewrite_if(state, plan, &|input, calls, is_narrowed| {
+    rewrite_if((state, false), plan, &|input, calls, is_narrowed| {
         let keys = &calls[0].params.partition_by;
         let is_bucket = |key: &Expr| bucket_micros(state, key, input).is_some();
         let series = keys.iter().map(|key| key.try_as_col().cloned()).collect::<Option<Vec<_>>>();
@@ -60,26 +69,31 @@ pub(super) fn rewrite(state: &SessionState, plan: &LogicalPlan) -> Result<Option
 
 /// `plan`, which is refined, with a join for each such window that is left and whose partitions lie on several tiles.
 pub fn rewrite_for_tasks(state: &SessionState, plan: &LogicalPlan) -> Result<Option<LogicalPlan>> {
-    rewrite_if(state, plan, &|input, calls, _| {
+    rewrite_if((state, true), plan, &|input, calls, _| {
         let keys = &calls[0].params.partition_by;
         let columns = keys.iter().map(|key| match Vec::from_iter(key.column_refs())[..] {
             [column] => Some(column.clone()),
             _ => None,
         });
         let Some(columns) = columns.collect::<Option<_>>() else { return Ok(false) };
-        let Some((source, names)) = table_columns(input, columns)? else { return Ok(false) };
+        let Some((source, origins)) = origins(input, columns)? else { return Ok(false) };
+        let names = Vec::from_iter(origins.iter().map(Origin::in_large_table));
         let keys = keys.iter().zip(&names);
-        let values = keys.clone().map(|(key, name)| match key.try_as_col() {
-            Some(_) if key.get_type(input.schema()).ok()?.is_floating() => None,
-            Some(_) => source.series_values(name),
-            None => source.buckets(name, bucket_micros(state, key, input)?),
+        let values = keys.clone().map(|(key, name)| {
+            let kind = key.get_type(input.schema()).ok()?;
+            match (key.try_as_col(), name) {
+                _ if kind.is_floating() || kind.is_nested() || key.is_volatile() => None,
+                (_, None) => Some(1),
+                (Some(_), Some(name)) => source.series_values(name),
+                (None, Some(name)) => source.buckets(name, bucket_micros(state, key, input)?),
+            }
         });
         let totals = values.into_iter().try_fold(1, |all: u64, it| all.checked_mul(it?));
-        let is_in_a_day = |(key, _): (&Expr, _)| {
+        let is_in_a_day = |(key, name): (&Expr, &Option<&str>)| {
             let key = state.create_physical_expr(key.clone(), input.schema());
-            key.is_ok_and(|it| bucket_of(&it).is_some())
+            name.is_some() && key.is_ok_and(|it| bucket_of(&it).is_some())
         };
-        let is_in_a_share = source.stored_by().is_some_and(|it| names.contains(&it));
+        let is_in_a_share = source.stored_by().is_some_and(|it| names.contains(&Some(&it)));
         let is_in_a_tile = is_in_a_share && keys.into_iter().any(is_in_a_day);
         Ok(!is_in_a_tile && totals.is_some())
     })
@@ -92,35 +106,36 @@ pub(super) fn bucket_micros(state: &SessionState, key: &Expr, input: &LogicalPla
 }
 
 fn rewrite_if(
-    state: &SessionState,
+    (state, is_for_tasks): (&SessionState, bool),
     plan: &LogicalPlan,
     suits: Suits,
 ) -> Result<Option<LogicalPlan>> {
     if !plan.exists(|node| Ok(matches!(node, LogicalPlan::Window(_))))? {
         return Ok(None);
     }
-    let rewritten = with_joins(plan.clone(), suits, false)?;
+    let rewritten = with_joins(plan.clone(), Rule { state, is_for_tasks, suits }, false)?;
     rewritten.transformed.then(|| optimize_again(state, rewritten.data)).transpose()
 }
 
 /// `is_narrowed` says whether an operator above `plan` may keep only some of its rows.
 fn with_joins(
     plan: LogicalPlan,
-    suits: Suits,
+    rule: Rule,
     is_narrowed: bool,
 ) -> Result<Transformed<LogicalPlan>> {
     let narrows = matches!(plan, LogicalPlan::Filter(_) | LogicalPlan::Aggregate(_));
     let joined = match &plan {
-        LogicalPlan::Window(window) => as_join(window, suits, is_narrowed)?,
+        LogicalPlan::Window(window) => as_join(window, rule, is_narrowed)?,
         _ => None,
     };
     // The upper of two windows goes first, while it can still see the rows below the other.
     joined.map_or(Transformed::no(plan), Transformed::yes).transform_data(|plan| {
-        plan.map_children(|input| with_joins(input, suits, is_narrowed || narrows))
+        plan.map_children(|input| with_joins(input, rule, is_narrowed || narrows))
     })
 }
 
-fn as_join(window: &Window, suits: Suits, is_narrowed: bool) -> Result<Option<LogicalPlan>> {
+fn as_join(window: &Window, rule: Rule, is_narrowed: bool) -> Result<Option<LogicalPlan>> {
+    let Rule { state, is_for_tasks, suits } = rule;
     let calls = window.window_expr.iter().map(|call| match call.clone().unalias_nested().data {
         Expr::WindowFunction(call) if !call.params.args.iter().any(Expr::is_volatile) => {
             Some(*call)
@@ -130,17 +145,30 @@ fn as_join(window: &Window, suits: Suits, is_narrowed: bool) -> Result<Option<Lo
     let Some(calls) = calls.collect::<Option<Vec<_>>>() else { return Ok(None) };
     let Some(keys) = calls.first().map(|call| &call.params.partition_by) else { return Ok(None) };
     let total = |call: &WindowFunction| {
-        (call.params.partition_by == calls[0].params.partition_by).then(|| as_aggregate(call))?
+        (call.params.partition_by == calls[0].params.partition_by).then_some(())?;
+        let of_an_end = || as_end(state, call, (&calls, window.input.schema()));
+        as_aggregate(call).or_else(|| is_for_tasks.then(of_an_end)?)
     };
     let Some(totals) = calls.iter().map(total).collect::<Option<Vec<_>>>() else { return Ok(None) };
 
-    let counted = below_unused_windows(&window.input, &window.window_expr);
-    if !suits(counted, &calls, is_narrowed)? {
-        return Ok(None);
-    }
-
-    let (input, input_columns) =
+    let mut counted = below_unused_windows(&window.input, &window.window_expr).clone();
+    let (mut input, input_columns) =
         (LogicalPlan::clone(&window.input), window.input.schema().columns());
+    if !suits(&counted, &calls, is_narrowed)? {
+        let Some(neighbours) = Neighbours::of(&window.input).filter(|_| is_for_tasks) else {
+            return Ok(None);
+        };
+        let (rows, mut call) = (neighbours.input(), calls[0].clone());
+        let keys = keys.iter().map(|key| neighbours.inline(key.clone()));
+        call.params.partition_by = keys.collect::<Result<_>>()?;
+        let mut columns = call.params.partition_by.iter().flat_map(Expr::column_refs);
+        let are_of_rows = columns.all(|it| rows.schema().has_column(it));
+        if !are_of_rows || !suits(rows, std::slice::from_ref(&call), is_narrowed)? {
+            return Ok(None);
+        }
+        input = neighbours.in_one_order()?;
+        counted = input.clone();
+    }
     // The number of input columns tells this window's names from those of one below it.
     let name = |what, index| format!("__window_{}_{what}_{index}", input_columns.len());
     let names =
@@ -149,7 +177,7 @@ fn as_join(window: &Window, suits: Suits, is_narrowed: bool) -> Result<Option<Lo
     let named = |(expr, column): (Expr, &Column)| expr.alias(column.name());
     let groups = keys.iter().cloned().zip(&key_names).map(named);
     let totals = totals.into_iter().zip(&total_names).map(named);
-    let totals = LogicalPlanBuilder::from(counted.clone()).aggregate(groups, totals)?;
+    let totals = LogicalPlanBuilder::from(counted).aggregate(groups, totals)?;
     let joined = match keys.is_empty() {
         true => totals.cross_join(input)?,
         false => {
@@ -195,6 +223,40 @@ fn as_aggregate(call: &WindowFunction) -> Option<Expr> {
         params.null_treatment,
     );
     (is_whole && is_steady).then_some(Expr::AggregateFunction(call))
+}
+
+/// The same if `call` gives the value of a partition's first row, or of its last. Rows that tie are put in order of the
+/// values that all `calls` of its window pick from this `schema`, so that those agree on which row that is.
+fn as_end(
+    state: &SessionState,
+    call: &WindowFunction,
+    (calls, schema): (&[WindowFunction], &DFSchema),
+) -> Option<Expr> {
+    use WindowFrameBound::{Following, Preceding};
+    let (params, name) = (&call.params, call.fun.name());
+    let WindowFrame { start_bound: start, end_bound: end, .. } = &params.window_frame;
+    let skips_nulls = params.null_treatment == Some(NullTreatment::IgnoreNulls);
+    let is_in_every_frame = match name {
+        _ if skips_nulls && !(start.is_unbounded() && end.is_unbounded()) => false,
+        "first_value" => start.is_unbounded() && !matches!(end, Preceding(_)),
+        "last_value" => end.is_unbounded() && !matches!(start, Following(_)),
+        _ => false,
+    };
+    let (mut order, value) = (params.order_by.clone(), params.args.first()?.clone());
+    let is_plain = params.filter.is_none() && !order.iter().any(|it| it.expr.is_volatile());
+    (is_in_every_frame && is_plain && !order.is_empty()).then_some(())?;
+    let picks = calls.iter().filter(|it| matches!(it.fun, WindowFunctionDefinition::WindowUDF(_)));
+    let picked = Vec::from_iter(picks.filter_map(|it| it.params.args.first()));
+    for other in picked.iter().filter(|it| picked.len() > 1 && it.any_column_refs()) {
+        other.get_type(schema).ok().filter(|it| !it.is_nested())?;
+        if order.iter().all(|it| it.expr != **other) {
+            order.push(Expr::clone(other).sort(true, false));
+        }
+    }
+    let has_one = skips_nulls.then(|| Box::new(value.clone().is_not_null()));
+    let function = state.udaf(name).ok()?;
+    let call = AggregateFunction::new_udf(function, vec![value], false, has_one, order, None);
+    Some(Expr::AggregateFunction(call))
 }
 
 /// `input` without the windows at its top, as far as `exprs` need none of their results. A window keeps every row,

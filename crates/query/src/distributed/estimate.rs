@@ -267,13 +267,21 @@ impl Estimator<'_> {
             }
             _ => 0.0,
         };
+        // A margin is read beside the tile, which is at least as long.
+        let fetched_margins: f64 = match sharing {
+            Sharing::ByTime { reach, .. } if is_on_cards => {
+                let beyond = |micros: i64| (micros - KEPT_HALO_MICROS).clamp(0, DAY_MICROS) as f64;
+                (beyond(reach.before_micros) + beyond(reach.after_micros)) / DAY_MICROS as f64
+            }
+            _ => 0.0,
+        };
         let copied = scan.files().iter().filter(|it| it.copy.is_some()).map(|it| it.rows);
         let on_cards = match is_on_cards && self.sizes.has_cards() {
             true => copied.sum::<u64>() as f64 / all_rows * (1.0 - beyond_the_halo).max(0.0),
             false => 0.0,
         };
         seconds.card += bytes * on_cards * part.board / speeds.card_bytes;
-        seconds.down += bytes * (1.0 - on_cards) * part.site / speeds.down_bytes;
+        seconds.down += bytes * (1.0 - on_cards + fetched_margins) * part.site / speeds.down_bytes;
         let columns = scan.columns().fields().len() as f64;
         seconds.processor += rows * columns * part.board * COLUMN_NANOS / 1e9;
     }

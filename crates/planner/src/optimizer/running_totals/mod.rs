@@ -16,24 +16,27 @@
 //!
 //! This is for tasks, whose cards hold some days of some series. Reading those twice costs far less than
 //! downloading whole series. A window that begins again each local day, or each week or month, is carried in
-//! the same way within each of those. What is added up may depend on each row's [`neighbours`].
+//! the same way within each of those. What is added up may depend on each row's [`neighbours`], and
+//! there are other [`spellings`].
 
 mod neighbours;
+mod spellings;
 
 use apiary_dialect::session::optimize_again;
 use apiary_exec::tree::Walk;
 use arrow::datatypes::DataType;
 use datafusion::common::tree_node::Transformed;
-use datafusion::common::{Column, JoinType, NullEquality, Result, ScalarValue};
+use datafusion::common::{Column, DFSchema, JoinType, NullEquality, Result};
 use datafusion::execution::{FunctionRegistry, SessionState};
 use datafusion::logical_expr::expr::{NullTreatment, Sort, WindowFunction};
 use datafusion::logical_expr::{
-    Expr, ExprFunctionExt, ExprSchemable, LogicalPlan, LogicalPlanBuilder, Window, WindowFrame,
+    Expr, ExprFunctionExt, ExprSchemable, LogicalPlan, LogicalPlanBuilder, Window,
     WindowFrameBound, WindowFrameUnits, cast, ident, lit, when,
 };
 
-use self::neighbours::Neighbours;
-use super::column_origins::table_columns;
+pub(super) use self::neighbours::Neighbours;
+use self::spellings::{earlier_rows, from_the_start};
+use super::column_origins::{Origin, origins};
 use super::series_order::bucket_of;
 use super::window_totals::bucket_micros;
 
@@ -110,8 +113,10 @@ enum Carry {
 impl Carry {
     fn of(call: &WindowFunction, result: &DataType) -> Option<Carry> {
         let (params, frame) = (&call.params, &call.params.window_frame);
-        let is_running =
-            frame.start_bound.is_unbounded() && frame.end_bound == WindowFrameBound::CurrentRow;
+        let ends_a_row_before =
+            frame.units == WindowFrameUnits::Rows && frame.end_bound == earlier_rows().end_bound;
+        let is_running = frame.start_bound.is_unbounded()
+            && (frame.end_bound == WindowFrameBound::CurrentRow || ends_a_row_before);
         let is_plain = !params.distinct
             && params.filter.is_none()
             && !params.args.iter().any(Expr::is_volatile);
@@ -130,11 +135,18 @@ impl Carry {
         }
     }
 
-    /// The aggregate that gives what `call` comes to in a day.
-    fn total(self, state: &SessionState, call: &WindowFunction) -> Result<Expr> {
-        let (name, arguments) = (call.fun.name(), call.params.args.clone());
+    /// The aggregate that gives what `call` comes to in a day. Rows count only `if_kept` leaves their values.
+    fn total(
+        self,
+        state: &SessionState,
+        call: &WindowFunction,
+        if_kept: impl Fn(Expr) -> Result<Expr>,
+    ) -> Result<Expr> {
+        let name = call.fun.name();
+        let values = if name == "row_number" { vec![lit(1_i64)] } else { call.params.args.clone() };
+        let arguments = values.into_iter().map(if_kept).collect::<Result<Vec<_>>>()?;
         match self {
-            _ if name == "row_number" => Ok(state.udaf("count")?.call(vec![lit(1_i64)])),
+            _ if name == "row_number" => Ok(state.udaf("count")?.call(arguments)),
             Carry::Latest => {
                 let (has_one, last) =
                     (arguments[0].clone().is_not_null(), state.udaf(name)?.call(arguments));
@@ -157,12 +169,10 @@ impl Carry {
         if self == Carry::Sum {
             before.fun = state.udaf("sum")?.into();
         }
-        let [first, last] =
-            [None, Some(1)].map(|it| WindowFrameBound::Preceding(ScalarValue::UInt64(it)));
         before.params.args = vec![total];
         before.params.partition_by = series.to_vec();
         before.params.order_by = vec![Sort { expr: day.clone(), ..call.params.order_by[0] }];
-        before.params.window_frame = WindowFrame::new_bounds(WindowFrameUnits::Rows, first, last);
+        before.params.window_frame = earlier_rows();
         Ok(before.into())
     }
 
@@ -178,6 +188,28 @@ impl Carry {
     }
 }
 
+/// Orders the rows that tie by the values that `calls` pick from them, so that a day's last value is the same in both
+/// passes. That would part the peers of a frame of time. Returns false if it cannot be done, and a call needs it.
+fn break_ties(calls: &mut [(Carry, WindowFunction)], schema: &DFSchema) -> Result<bool> {
+    let picks = || calls.iter().filter(|(carry, _)| *carry == Carry::Latest).map(|it| &it.1.params);
+    let values = Vec::from_iter(picks().map(|it| it.args[0].clone()));
+    let counts_rows = |(_, call): &(Carry, WindowFunction)| {
+        call.params.window_frame.units == WindowFrameUnits::Rows || call.fun.name() == "row_number"
+    };
+    let types = values.iter().map(|it| it.get_type(schema)).collect::<Result<Vec<_>>>()?;
+    if !calls.iter().all(counts_rows) || types.iter().any(DataType::is_nested) {
+        return Ok(picks().all(|it| it.window_frame.end_bound == WindowFrameBound::CurrentRow));
+    }
+    for order in calls.iter_mut().map(|(_, call)| &mut call.params.order_by) {
+        for value in values.iter().filter(|it| it.any_column_refs()) {
+            if !order.is_empty() && order.iter().all(|it| it.expr != *value) {
+                order.push(value.clone().sort(true, false));
+            }
+        }
+    }
+    Ok(true)
+}
+
 fn by_days(state: &SessionState, window: &Window) -> Result<Option<LogicalPlan>> {
     let (neighbours, columns) = (Neighbours::of(&window.input), window.input.schema().columns());
     let input = neighbours.as_ref().map_or(&*window.input, Neighbours::input).clone();
@@ -187,9 +219,14 @@ fn by_days(state: &SessionState, window: &Window) -> Result<Option<LogicalPlan>>
         let Expr::WindowFunction(call) = inline(call.clone().unalias_nested().data).ok()? else {
             return None;
         };
-        Some((Carry::of(&call, result.data_type())?, *call))
+        let call = from_the_start(state, *call).ok()?;
+        Some((Carry::of(&call, result.data_type())?, call))
     });
-    let Some(calls) = calls.collect::<Option<Vec<_>>>() else { return Ok(None) };
+    let Some(mut calls) = calls.collect::<Option<Vec<_>>>() else { return Ok(None) };
+    let schema = neighbours.as_ref().map_or(&**input.schema(), Neighbours::schema);
+    if !break_ties(&mut calls, schema)? {
+        return Ok(None);
+    }
     let Some((_, first)) = calls.first() else { return Ok(None) };
     let (series, order) = (&first.params.partition_by, &first.params.order_by);
     let is_alike =
@@ -227,7 +264,8 @@ fn by_days(state: &SessionState, window: &Window) -> Result<Option<LogicalPlan>>
     for (number, ((carry, call), result)) in calls.iter().zip(results).enumerate() {
         let [total_name, before_name, today_name] =
             ["total", "before", "today"].map(|it| name(it, number));
-        totals.push(carry.total(state, call)?.alias(&total_name));
+        let if_kept = |it: Expr| neighbours.as_ref().map_or(Ok(it.clone()), |all| all.if_kept(it));
+        totals.push(carry.total(state, call, if_kept)?.alias(&total_name));
         before
             .push(carry.before(state, call, ident(total_name), &key_columns)?.alias(&before_name));
         let mut within_the_day = call.clone();
@@ -259,15 +297,37 @@ fn by_days(state: &SessionState, window: &Window) -> Result<Option<LogicalPlan>>
             let periods = keys.iter().zip(&days_keys).filter(|(key, column)| key != column);
             let periods = periods.map(|(key, column)| key.clone().alias(column.to_string()));
             let columns = rows.schema().columns().into_iter().map(Expr::Column).chain(periods);
-            neighbours.within_days(rows.project(columns)?, &days_keys)?.window(today)?
+            with_calls(neighbours.within_days(rows.project(columns)?, &days_keys)?, today)?
         }
-        None => with_carried(LogicalPlanBuilder::from(input).window(today)?)?,
+        None => with_carried(with_calls(input.into(), today)?)?,
     };
     rows.project(outputs)?.build().map(Some)
 }
 
-/// Whether `order` begins with the time of a table that has some days of copies, and `keys` are its series columns
-/// and perhaps a long bucket of that time. A `lag` tells the first row of a day by the time before it, so it `needs_times`.
+/// `rows` with a column for each of `calls`, which have aliases. Those that are alike are made once: DataFusion
+/// would move them into a projection, which cannot be run.
+fn with_calls(
+    rows: LogicalPlanBuilder,
+    calls: impl IntoIterator<Item = Expr>,
+) -> Result<LogicalPlanBuilder> {
+    let mut columns = Vec::from_iter(rows.schema().columns().into_iter().map(Expr::from));
+    let mut different = Vec::<Expr>::new();
+    for call in calls {
+        let name = |call: &Expr| call.schema_name().to_string();
+        match different.iter().find(|it| Expr::clone(it).unalias() == call.clone().unalias()) {
+            Some(alike) => columns.push(ident(name(alike)).alias(name(&call))),
+            None => {
+                columns.push(ident(name(&call)));
+                different.push(call);
+            }
+        }
+    }
+    rows.window(different)?.project(columns)
+}
+
+/// Whether `order` begins with the time of a table that has some days of copies, and `keys` are its series columns,
+/// and perhaps those of small tables and a long bucket of that time.
+/// A `lag` tells the first row of a day by the time before it, so it `needs_times`.
 fn is_worth_carrying(
     state: &SessionState,
     input: &LogicalPlan,
@@ -283,14 +343,20 @@ fn is_worth_carrying(
             && bucket_micros(state, key, input).is_some_and(|it| it >= DAY_MICROS)
             && physical.is_ok_and(|it| bucket_of(&it).is_none())
     };
+    let is_exact = |key: &&Expr| {
+        key.get_type(input.schema()).is_ok_and(|it| !it.is_floating() && !it.is_nested())
+    };
     let keys = series.iter().copied().chain([time]).map(|key| key.try_as_col().cloned());
     let keys = keys.collect::<Option<Vec<_>>>();
-    let Some(keys) = keys.filter(|_| !series.is_empty() && buckets.iter().all(spans_days)) else {
+    let Some(keys) = keys.filter(|_| series.iter().all(is_exact) && buckets.iter().all(spans_days))
+    else {
         return Ok(false);
     };
-    let Some((source, names)) = table_columns(input, keys)? else { return Ok(false) };
-    let (time, series) = names.split_last().expect("there is the time");
-    Ok(source.buckets(time, DAY_MICROS).is_some_and(|days| days >= LEAST_DAYS)
+    let Some((source, mut origins)) = origins(input, keys)? else { return Ok(false) };
+    let Some(Origin::Table(time)) = origins.pop() else { return Ok(false) };
+    let series = Vec::from_iter(origins.iter().filter_map(Origin::in_large_table));
+    Ok(source.buckets(&time, DAY_MICROS).is_some_and(|days| days >= LEAST_DAYS)
         && (!needs_times || source.has_all_times())
+        && !series.is_empty()
         && series.iter().all(|it| source.series_values(it).is_some()))
 }

@@ -344,6 +344,155 @@ async fn generated_running_totals_of_steps_agree() {
     assert!(plans.iter().filter(are_on_tiles).count() * 2 >= plans.len());
 }
 
+/// The same of what lies on both sides of each row, where a filter may keep few rows or most.
+fn total_of_some_neighbours(rng: &mut ChaCha8Rng) -> String {
+    let (rows, way) = (some_rows(rng), pick(rng, &["", "", "DESC"]));
+    let keys = pick(rng, &["sensor", "sensor", "field, sensor", "sensor, date_trunc('week', ts)"]);
+    let w = format!("OVER (PARTITION BY {keys} ORDER BY ts {way}");
+    let step = pick(
+        rng,
+        &[
+            &format!("lead(x) {w}, id) - x"),
+            &format!("lead(x % 7, 1, -5) {w}, id)"),
+            &format!("lag(x + id, 1, 3) {w}, id) - id"),
+            &format!("lag(x) {w}, id) + lead(id) {w}, id) - lead(x) {w}, id)"),
+            &format!("extract(epoch FROM lead(ts) {w}, id) - ts)::bigint"),
+        ],
+    );
+    let kept = pick(rng, &["true", "step % 5 <> 0", "step % 97 = 1", "step % 5 <> 0 AND x < 500"]);
+    let of_rows = pick(rng, &["CURRENT ROW", "1 PRECEDING"]);
+    let of_rows = format!("{w}, id ROWS BETWEEN UNBOUNDED PRECEDING AND {of_rows})");
+    let guarded = if kept.contains("% 5") { "1000 / (step % 5)" } else { "step" };
+    let total = pick(
+        rng,
+        &[
+            &format!("sum({guarded}) {w})"),
+            &format!("count(*) {w})"),
+            &format!("row_number() {w}, id)"),
+            &format!("min(step) {of_rows}"),
+            &format!("sum(step) {of_rows} + count(x) {of_rows}"),
+            &format!("last_value(nullif(x % 3, 0)) IGNORE NULLS {of_rows}"),
+        ],
+    );
+    format!(
+        "SELECT count(*), count(so_far), sum(id % 101 * so_far), sum(step) FROM
+           (SELECT id, step, {total} AS so_far FROM (SELECT *, {step} AS step FROM {rows}) WHERE {kept})"
+    )
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn generated_running_totals_above_leads_and_filters_agree() {
+    let plans = check_with(files(), total_of_some_neighbours, vary).await;
+    let are_on_tiles = |it: &&String| it.contains("__neighbour_") && !it.contains("Some series to");
+    assert!(plans.iter().filter(are_on_tiles).count() * 2 >= plans.len());
+}
+
+/// A window whose frames reach the first row of a series, or its last. Days may pass between one value and the next.
+fn reaching_an_end(rng: &mut ChaCha8Rng) -> String {
+    let (rows, way) = (some_rows(rng), pick(rng, &["", "", "DESC"]));
+    let keys = pick(rng, &["sensor", "sensor", "field, sensor", "sensor, date_trunc('week', ts)"]);
+    let w = format!("OVER (PARTITION BY {keys} ORDER BY ts {way}");
+    let x = pick(rng, &["x", "CASE WHEN x % 40 = 0 THEN id END"]);
+    let between = |ends: String| format!("{w}, id ROWS BETWEEN {ends})");
+    let earlier = between("UNBOUNDED PRECEDING AND 1 PRECEDING".into());
+    let later = pick(rng, &["CURRENT ROW", "1 FOLLOWING"]);
+    let later = between(format!("{later} AND UNBOUNDED FOLLOWING"));
+    let all = between("UNBOUNDED PRECEDING AND UNBOUNDED FOLLOWING".into());
+    let (total, nulls) =
+        (pick(rng, &["sum", "count", "min", "max"]), pick(rng, &["", "IGNORE NULLS"]));
+    let call = pick(
+        rng,
+        &[
+            &format!("{total}({x}) {earlier}"),
+            &format!("{total}({x}) {later}"),
+            &format!("{total}({x}) {w} RANGE BETWEEN CURRENT ROW AND UNBOUNDED FOLLOWING)"),
+            &format!("(64 * avg(({x})::double) {later})::bigint"),
+            &format!("lag({x}) IGNORE NULLS {w}, id)"),
+            &format!("lead({x}) IGNORE NULLS {w}, id)"),
+            &format!("first_value({x}) IGNORE NULLS {later}"),
+            &format!("first_value({x}) {nulls} {w}, id)"),
+            &format!("first_value({x}) {nulls} {all} - 3 * last_value(id) {all}"),
+            &format!("last_value({x}) {nulls} {later}"),
+        ],
+    );
+    format!("SELECT count(it), sum(id % 101 * it) FROM (SELECT id, {call} AS it FROM {rows})")
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn generated_windows_that_reach_an_end_of_their_series_agree() {
+    let plans = check_with(files(), reaching_an_end, vary).await;
+    let are_on_tiles = |it: &&String| it.contains("__running_") || it.contains("__window_");
+    assert!(plans.iter().filter(are_on_tiles).count() * 2 >= plans.len());
+}
+
+/// A total of a whole partition, or so far, whose rows come from a `lag` or a `lead` or are parted by a small table.
+fn total_of_a_partition(rng: &mut ChaCha8Rng) -> String {
+    let (rows, w) = (some_rows(rng), "OVER (PARTITION BY sensor ORDER BY ts, id)");
+    let step =
+        pick(rng, &[&format!("x - lag(x) {w}"), &format!("lead(x, 1, 4) {w} * lag(x % 9) {w}")]);
+    let kept = pick(rng, &["true", "x % 5 <> 0", "x % 97 = 1"]);
+    let steps = format!(
+        "(SELECT * FROM (SELECT field, sensor, ts, id, {step} AS x FROM {rows}) WHERE {kept})"
+    );
+    // Two of these overlap, and all run past a midnight.
+    let spells = "(VALUES (1, TIMESTAMP '1970-01-01 20:00'), (2, TIMESTAMP '1970-01-02 03:00'),
+                          (NULL, TIMESTAMP '1970-01-04 11:00')) v(spell, began)";
+    let spells =
+        format!("{rows} JOIN {spells} ON ts BETWEEN began AND began + INTERVAL '30 hours'");
+    let keys = pick(rng, &["sensor", "field", "sensor, date_trunc('week', ts)"]);
+    let total = pick(rng, &["sum(x)", "max(x)", "count(x)", "first_value(x)"]);
+    let order = if total.starts_with("first") { "ORDER BY ts, id" } else { "" };
+    let (keys, order, rows) = match rng.random_range(0..3) {
+        0 => ("sensor, spell", "ORDER BY ts, id", spells),
+        _ => (&*keys, order, steps),
+    };
+    format!(
+        "SELECT count(*), count(it), sum(id % 101 * it), sum(x) FROM
+           (SELECT id, x, {total} OVER (PARTITION BY {keys} {order}) AS it FROM {rows})"
+    )
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn generated_totals_of_steps_and_of_spells_agree() {
+    let plans = check_with(files(), total_of_a_partition, vary).await;
+    let are_on_tiles = |it: &&String| it.contains("__running_") || it.contains("__window_");
+    assert!(plans.iter().filter(are_on_tiles).count() * 2 >= plans.len());
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn a_running_total_is_carried_though_its_rewrite_repeats_a_call() {
+    let mut rig = rig_of(files()).await;
+    let (w, rows) = ("OVER (PARTITION BY sensor ORDER BY ts, id)", "t WHERE id % 3 = 0");
+    let seconds = format!("extract(epoch FROM ts - lag(ts) {w})::bigint");
+    for rows in [
+        format!(
+            "SELECT id, sum(x) {w} AS it FROM (SELECT sensor, ts, id, {seconds} AS x FROM {rows})"
+        ),
+        format!(
+            "SELECT id, (8 * avg(y) {w})::bigint + count(y) {w} AS it FROM (SELECT *, x::double AS y FROM {rows})"
+        ),
+    ] {
+        let sql = format!("SELECT count(it), sum(id % 101 * it) FROM ({rows})");
+        let sizes = [Sizes { approach: TWO_PASSES, ..sizes(0) }];
+        assert!(plans_that_agree(&mut rig, &sql, &sizes).await[0].contains("__running_"), "{sql}");
+    }
+}
+
+/// In whatever order rows of one time are taken, each but a sensor's last comes before just one other.
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn the_value_that_is_carried_over_midnight_is_that_of_the_last_row_among_ties() {
+    let rig = rig_of(files()).await;
+    for call in ["lag", "lead"] {
+        let sql = format!(
+            "SELECT count(it) - count(DISTINCT it) FROM (SELECT {call}(id * 7919 % 10000019) IGNORE NULLS
+               OVER (PARTITION BY sensor ORDER BY ts) AS it FROM t WHERE sensor < 100)"
+        );
+        let plan = rig.plan(&sql, Sizes { approach: TWO_PASSES, ..sizes(0) }).await.unwrap();
+        assert!(plan.explain(&rig.context()).await.unwrap().contains("__running_"));
+        assert_eq!(rig.answer(&plan, &rig.run(&plan).await.unwrap()).await.unwrap(), [["0"]]);
+    }
+}
+
 /// Whatever the order of rows that tie, the steps so far add up to the difference from the first row.
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
 async fn both_passes_have_rows_that_tie_in_one_order() {

@@ -41,18 +41,32 @@ fn batch(columns: Vec<(&str, ArrayRef)>) -> RecordBatch {
 async fn tables(busiest_one_in: i64) -> Rig {
     let (mut rig, rows) = (Rig::new(), FILE_ROWS);
     rig.is_refined = true;
+    let times = |first: i64| {
+        let micros = (0..2_600).map(|it| (first + it * 6_000) * 1_000_000);
+        Arc::new(TimestampMicrosecondArray::from_iter_values(micros).with_timezone("UTC"))
+            as ArrayRef
+    };
     for small in [
+        (
+            "irrigations",
+            vec![("field", numbers(100, 2_600)), ("started", times(0)), ("ended", times(7_200))],
+        ),
         (
             "fields",
             vec![
                 ("field", numbers(100, 100)),
                 ("shed", numbers(40, 100)),
                 ("crop", names("crop", 8, 100)),
+                ("soil", names("soil", 4, 100)),
             ],
         ),
         (
             "sensors",
-            vec![("sensor", names("sensor", 2_500, 2_500)), ("depth_cm", numbers(3, 2_500))],
+            vec![
+                ("sensor", names("sensor", 2_500, 2_500)),
+                ("depth_cm", numbers(3, 2_500)),
+                ("model", names("probe", 5, 2_500)),
+            ],
         ),
         ("devices", vec![("device", names("weather", 200, 200)), ("shed", numbers(40, 200))]),
     ] {
@@ -66,6 +80,8 @@ async fn tables(busiest_one_in: i64) -> Rig {
         ("sensor", names("sensor", 2_500, rows)),
         ("ts", ts.clone()),
         ("rain_tips", Arc::new(Int64Array::from_iter_values(0..rows))),
+        ("rssi", numbers(60, rows)),
+        ("status", names("status", 4, rows)),
     ];
     let measures = ["moisture", "soil_temp", "air_temp", "humidity", "conductivity", "battery"];
     readings.extend(measures.map(|name| (name, floats.clone() as ArrayRef)));

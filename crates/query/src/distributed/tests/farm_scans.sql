@@ -150,3 +150,75 @@ SELECT a.sensor, avg(abs(a.soil_temp - b.soil_temp)) FROM readings a JOIN readin
 -- seconds: 39
 -- How wet was each station in the tenth of its readings in which the soil was furthest below the air?
 SELECT sensor, avg(moisture) FROM (SELECT sensor, moisture, percent_rank() OVER (PARTITION BY sensor ORDER BY soil_temp - air_temp) AS p FROM readings WHERE ts >= '{from}' AND ts < '{to}') t WHERE p < 0.1 GROUP BY 1 ORDER BY 1;
+
+-- question: dry-hours-so-far
+-- days: 120
+-- seconds: 18
+-- When had each station spent a hundred hours below 22 per cent?
+WITH d AS (SELECT sensor, ts, moisture, extract(epoch FROM lead(ts) OVER (PARTITION BY sensor ORDER BY ts) - ts) AS secs FROM readings WHERE moisture BETWEEN 0 AND 100 AND ts >= '{from}' AND ts < '{to}') SELECT sensor, min(ts) FROM (SELECT sensor, ts, sum(CASE WHEN moisture < 22 THEN secs END) OVER (PARTITION BY sensor ORDER BY ts) AS so_far FROM d) t WHERE so_far >= 360000 GROUP BY 1 ORDER BY 1;
+
+-- question: degree-days-reached
+-- days: 180
+-- seconds: 21
+-- When did each station reach 500 growing degree days?
+WITH d AS (SELECT sensor, ts, greatest(air_temp - 5, 0) * extract(epoch FROM ts - lag(ts) OVER (PARTITION BY sensor ORDER BY ts)) / 86400 AS gdd FROM readings WHERE air_temp IS NOT NULL AND ts >= '{from}' AND ts < '{to}') SELECT sensor, min(ts) FROM (SELECT sensor, ts, sum(gdd) OVER (PARTITION BY sensor ORDER BY ts) AS so_far FROM d) t WHERE so_far >= 500 GROUP BY 1 ORDER BY 1;
+
+-- question: third-wetting
+-- days: 180
+-- seconds: 20
+-- When was each station wetted for the third time?
+SELECT sensor, ts FROM (SELECT sensor, ts, row_number() OVER (PARTITION BY sensor ORDER BY ts) AS n FROM (SELECT sensor, ts, moisture - lag(moisture) OVER (PARTITION BY sensor ORDER BY ts) AS rise FROM readings WHERE moisture BETWEEN 0 AND 100 AND ts >= '{from}' AND ts < '{to}') a WHERE rise > 3) b WHERE n = 3 ORDER BY 1;
+
+-- question: signal-when-flattest
+-- days: 90
+-- seconds: 367
+-- How strong is each station's signal in the tenth of its readings with the lowest battery?
+SELECT sensor, avg(rssi) FROM (SELECT sensor, rssi, ntile(10) OVER (PARTITION BY sensor ORDER BY battery) AS tenth FROM readings WHERE ts >= '{from}' AND ts < '{to}') t WHERE tenth = 1 GROUP BY 1 ORDER BY 1;
+
+-- question: off-the-smoothed-trace
+-- days: 90
+-- seconds: 508
+-- How often is each station three of its usual deviations from its moving mean?
+WITH s AS (SELECT sensor, moisture - avg(moisture) OVER (PARTITION BY sensor ORDER BY ts ROWS 60 PRECEDING) AS off FROM readings WHERE moisture BETWEEN 0 AND 100 AND ts >= '{from}' AND ts < '{to}'), u AS (SELECT sensor, stddev(off) AS usual FROM s GROUP BY 1) SELECT sensor, count(*) FROM s JOIN u USING (sensor) WHERE abs(off) > 3 * usual GROUP BY 1 ORDER BY 1;
+
+-- question: last-good-step
+-- days: 120
+-- seconds: 15
+-- What is each station's largest step from its last good reading?
+SELECT sensor, max(abs(moisture - before)) FROM (SELECT sensor, moisture, lag(moisture) IGNORE NULLS OVER (PARTITION BY sensor ORDER BY ts) AS before FROM readings WHERE ts >= '{from}' AND ts < '{to}') t GROUP BY 1 ORDER BY 1;
+
+-- question: change-since-the-start
+-- days: 180
+-- seconds: 16
+-- How far has each station ever been from its first reading?
+SELECT sensor, max(abs(conductivity - first)) FROM (SELECT sensor, conductivity, first_value(conductivity) OVER (PARTITION BY sensor ORDER BY ts) AS first FROM readings WHERE conductivity IS NOT NULL AND ts >= '{from}' AND ts < '{to}') t GROUP BY 1 ORDER BY 1;
+
+-- question: drop-in-a-day
+-- days: 120
+-- seconds: 107
+-- What is each station's greatest fall in moisture within 24 hours?
+SELECT sensor, max(peak - moisture) FROM (SELECT sensor, moisture, max(moisture) OVER (PARTITION BY sensor ORDER BY ts RANGE INTERVAL '24 hours' PRECEDING) AS peak FROM readings WHERE moisture BETWEEN 0 AND 100 AND ts >= '{from}' AND ts < '{to}') t GROUP BY 1 ORDER BY 1;
+
+-- question: time-to-the-next-frost
+-- days: 120
+-- seconds: 16
+-- How humid is the air in the hours before a frost?
+SELECT floor(extract(epoch FROM next - ts) / 3600) AS hours, avg(humidity) FROM (SELECT ts, humidity, min(CASE WHEN air_temp < 0 THEN ts END) OVER (PARTITION BY sensor ORDER BY ts ROWS BETWEEN CURRENT ROW AND UNBOUNDED FOLLOWING) AS next FROM readings WHERE ts >= '{from}' AND ts < '{to}') t WHERE next - ts < INTERVAL '12 hours' GROUP BY 1 ORDER BY 1;
+
+-- question: record-highs
+-- days: 180
+-- seconds: 18
+-- How often did each station beat its own record of warmth?
+SELECT sensor, count(*) FROM (SELECT sensor, air_temp, max(air_temp) OVER (PARTITION BY sensor ORDER BY ts ROWS BETWEEN UNBOUNDED PRECEDING AND 1 PRECEDING) AS record FROM readings WHERE ts >= '{from}' AND ts < '{to}') t WHERE air_temp > record GROUP BY 1 ORDER BY 1;
+
+-- question: since-the-irrigation-began
+-- days: 120
+-- seconds: 15
+-- How long after each irrigation began had each station risen by two points?
+SELECT field, started, avg(extract(epoch FROM t - started)) FROM (SELECT field, started, sensor, min(ts) AS t FROM (SELECT r.field, started, sensor, ts, moisture - first_value(moisture) OVER (PARTITION BY sensor, started ORDER BY ts) AS rise FROM readings r JOIN irrigations i ON i.field = r.field AND r.ts BETWEEN i.started AND i.ended WHERE ts >= '{from}' AND ts < '{to}') a WHERE rise > 2 GROUP BY 1, 2, 3) b GROUP BY 1, 2 ORDER BY 1, 2;
+
+-- question: steps-beyond-the-mean-step
+-- days: 120
+-- seconds: 15
+-- How often did each station's air jump by over six times its mean step?
+SELECT sensor, count(*) FROM (SELECT sensor, step, avg(step) OVER (PARTITION BY sensor) AS usual FROM (SELECT sensor, abs(air_temp - lag(air_temp) OVER (PARTITION BY sensor ORDER BY ts)) AS step FROM readings WHERE ts >= '{from}' AND ts < '{to}') a) b WHERE step > 6 * usual GROUP BY 1 ORDER BY 1;

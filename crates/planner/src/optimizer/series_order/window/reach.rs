@@ -3,6 +3,7 @@
 use datafusion::common::ScalarValue;
 use datafusion::physical_expr::ScalarFunctionExpr;
 use datafusion::physical_expr::expressions::{Column, Literal};
+use datafusion::physical_plan::filter::FilterExec;
 use datafusion::physical_plan::projection::ProjectionExec;
 
 use super::boundaries::Extent;
@@ -53,6 +54,10 @@ fn computed_period(key: usize, time: usize, rows: &Plan) -> Option<&Expr> {
     let input = rows.children().pop()?;
     if rows.is::<SeriesWindowExec>() && key.max(time) < input.schema().fields().len() {
         return computed_period(key, time, input);
+    }
+    if let Some(filter) = rows.downcast_ref::<FilterExec>() {
+        let below = |column: usize| filter.projection().as_ref().map_or(column, |all| all[column]);
+        return computed_period(below(key), below(time), input);
     }
     let outputs = rows.downcast_ref::<ProjectionExec>()?.expr();
     let (key, time) = (&outputs[key].expr, outputs[time].expr.downcast_ref::<Column>()?.index());
