@@ -34,6 +34,15 @@ pub fn open_ahead(plan: &Arc<dyn ExecutionPlan>, reader: Arc<Reader>) -> Option<
         files.extend(scanned.filter(|file| !reader.is_open(file)).take(MOST_FILES + 1).cloned());
         operators.extend(operator.children());
     }
+    open_files_ahead(files, reader)
+}
+
+/// The same for some `files`.
+pub fn open_files_ahead(
+    mut files: BTreeSet<ScanFile>,
+    reader: Arc<Reader>,
+) -> Option<SpawnedTask<()>> {
+    files.retain(|file| !reader.is_open(file));
     // What the cache cannot keep would be fetched a second time.
     let most_bytes = MOST_BYTES.min(reader.open_files_capacity_bytes() / 4);
     let is_few =

@@ -1,9 +1,9 @@
 //! One task's part of each scan, and the account of what it has read.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use apiary_exec::scan::{Piece, ScanExec, Share, Stretches};
+use apiary_exec::scan::{Piece, ScanExec, ScanFile, Share, Stretches};
 use apiary_planner::optimizer::fusion::in_turn;
 use apiary_planner::optimizer::series_order::{MOST_HALO_MICROS, Reach};
 use apiary_swarm::jobs::Part;
@@ -36,6 +36,8 @@ pub(super) struct OwnScans<'a> {
     pub group: Option<Group>,
     /// The series and the times that each of those scans has been given, by its number and in order.
     pub read: Vec<(usize, (Share, Stretches))>,
+    /// The files that it reads beside copies, and that have none. They are new, so no card holds them.
+    pub fresh_files: BTreeSet<ScanFile>,
     /// Each of those scans with only the files that this task may need, and the checksum of all its files.
     narrowed: BTreeMap<usize, (ScanExec, Checksum)>,
     witnesses: Vec<(usize, Arc<ScanAuditor>, Checksum)>,
@@ -56,6 +58,7 @@ impl<'a> OwnScans<'a> {
             margins,
             group,
             read,
+            fresh_files: BTreeSet::new(),
             narrowed,
             witnesses,
             ruled_out,
@@ -183,6 +186,10 @@ impl<'a> OwnScans<'a> {
         share: Checksum,
     ) -> Plan {
         let pieces = pieces.unwrap_or_else(|| scan.files().iter().map(Piece::whole).collect());
+        if self.plan.stages.get(self.place.0).is_some_and(|it| it.has_parts) {
+            let files = pieces.iter().map(|it| &it.file).filter(|it| it.copy.is_none());
+            self.fresh_files.extend(files.cloned());
+        }
         let partitions = scan.properties().partitioning.partition_count();
         let witness = ScanAuditor::new(self.plan.id, pieces.clone(), partitions);
         self.witnesses.push((number, Arc::clone(&witness), share));

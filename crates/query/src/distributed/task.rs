@@ -8,7 +8,9 @@ use apiary_bucket::Bucket;
 use apiary_dialect::limits::weighing_wide_rows;
 use apiary_exec::scan;
 use apiary_planner::optimizer::fusion;
+use apiary_planner::optimizer::low_memory::are_brackets;
 use apiary_swarm::jobs::Part;
+use arrow::datatypes::{DataType, FieldRef};
 use bytes::Bytes;
 use datafusion::common::{Result, internal_datafusion_err};
 use datafusion::execution::{SendableRecordBatchStream, TaskContext};
@@ -24,7 +26,7 @@ use futures::{FutureExt, TryStreamExt, stream};
 
 use super::binder::Binder;
 use super::exchange::{Shuffle, Sorting, Writer};
-use super::mark::{Mark, Route};
+use super::mark::{Mark, Route, stage_operators};
 use super::output::{Kind, Output};
 use super::own_scans::OwnScans;
 use super::proof::{Coverage, Proven};
@@ -113,10 +115,14 @@ impl StagedPlan {
         }
         let files = scan::Reader::of(&context)?;
         let missed_before = files.counts().missed_bytes;
+        // They belong to its last tiles, and can be on their way while it reads the others from its card.
+        let fresh_files = std::mem::take(&mut binder.scans.fresh_files);
+        let _opening = scan::open_files_ahead(fresh_files, Arc::clone(&files));
         let is_relayed = self.stages.iter().any(|it| it.relay.is_some_and(|it| it.stage == stage));
         let (prefix, context) = (output.prefix.as_str(), &context);
         let write = |plan: Plan, kind, keys: Option<Sorting>| async move {
-            let shuffle = keys.map(|sorting| Shuffle { sorting, is_relayed });
+            let lists_values = kind == Kind::Main && lists_bracketed_values(top);
+            let shuffle = keys.map(|sorting| Shuffle { sorting, is_relayed, lists_values });
             let writer = Writer::new(bucket, (prefix, kind), plan.schema(), shuffle, &self.sizes)?;
             writer.write(&plan, context, inline_bytes).await
         };
@@ -179,6 +185,16 @@ pub(super) async fn ready_to_run(
 ) -> Result<Plan> {
     let options = context.session_config().options();
     fusion::fuse(weighing_wide_rows(joins.apply_to(plan, options)?, options)?, context).await
+}
+
+/// Whether the stage that ends at `top` yields the values that lie within the brackets of quantiles.
+fn lists_bracketed_values(top: &Plan) -> bool {
+    let lists_floats = |column: &FieldRef| match column.data_type() {
+        DataType::List(item) => item.data_type().is_floating(),
+        _ => false,
+    };
+    top.schema().fields().iter().any(lists_floats)
+        && stage_operators(top).into_iter().any(|it| are_brackets(&it.schema()))
 }
 
 /// The exchange mark of `stage`, then its parent, and so on up to `top`.

@@ -40,6 +40,10 @@ const COPIES: usize = 3;
 /// Keeps a stage whose rows are all inline small enough for the node that answers to do the rest.
 const MOST_INLINE_COMPRESSION: usize = 12;
 
+/// A relay is left lists of up to this part of a buffer from each task. It would take longer to upload more
+/// than their readers take to fetch them from every task.
+const RELAYED_LISTS_ONE_IN: usize = 64;
+
 /// Which bucket a row belongs in.
 pub(in crate::distributed) enum Sorting {
     ByHash(Vec<Arc<dyn PhysicalExpr>>),
@@ -71,6 +75,8 @@ pub(in crate::distributed) struct Shuffle {
     pub sorting: Sorting,
     /// Whether a relay comes next. A few rows are then left for it to sort, with those of other tasks.
     pub is_relayed: bool,
+    /// Whether the rows list values that all differ. A relay could only upload those again, so fewer are left to it.
+    pub lists_values: bool,
 }
 
 pub(in crate::distributed) struct Writer {
@@ -128,7 +134,10 @@ impl Writer {
             async { thread.join_unwind().await.map_err(|it| ExecutionJoin(Box::new(it)))? }
         });
         let scraps = try_join_all(threads).await?.concat();
-        let are_few = self.state.lock().await.raw_bytes == 0;
+        let lists_many = self.shuffle.as_ref().is_some_and(|it| it.lists_values)
+            && scraps.iter().map(weigh).sum::<usize>() * RELAYED_LISTS_ONE_IN
+                > self.sizes.buffer_bytes;
+        let are_few = self.state.lock().await.raw_bytes == 0 && !lists_many;
         let shuffle = self.shuffle.as_ref().filter(|it| !(it.is_relayed && are_few));
         self.flush(scraps, shuffle, &memory).await?;
 

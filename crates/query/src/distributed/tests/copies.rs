@@ -7,6 +7,7 @@ use apiary_exec::scan::{Share, skipping};
 use apiary_swarm::jobs::Part;
 use apiary_table::series_copy::SeriesCopy;
 use arrow::array::{ArrayRef, Int64Array, RecordBatch, TimestampMicrosecondArray};
+use parking_lot::Mutex;
 
 use super::rig::{Rig, TWO_PASSES, forced, speeds};
 use super::series::plans_that_agree;
@@ -152,6 +153,39 @@ async fn tasks_go_to_the_cards_that_hold_their_tiles_and_read_each_byte_about_on
         by_series < plain * 3 / 2 + tasks as u64 * small.sum::<u64>(),
         "{by_series} and {plain} bytes"
     );
+}
+
+#[tokio::test]
+async fn a_task_asks_for_the_fresh_files_of_its_last_tile_while_it_reads_its_first() {
+    let [sorted, _] = files();
+    let mut rig = rig_of([sorted, vec![readings(3, 30..43, 3_000)]]).await;
+    let asked = Arc::new(Mutex::new(Vec::new()));
+    let ((bucket, link), noted) = (rig.store.connect(), Arc::clone(&asked));
+    link.refuse(move |_, key| {
+        noted.lock().push(key.to_owned());
+        false
+    });
+    (rig.bucket, rig.cache_bytes) = (bucket, 64 << 20);
+    let snapshot = rig.snapshot("t");
+    let mut files = Vec::from_iter(snapshot.files());
+    files.sort_by_key(|it| skipping::span(snapshot.definition(), it).unwrap().start);
+    let [first, _, last, fresh] = files[..] else { panic!("there are four files") };
+    let keys = [SeriesCopy::key(&first.key), fresh.key.clone(), SeriesCopy::key(&last.key)];
+
+    let sql =
+        "SELECT max(it) FROM (SELECT lag(x) OVER (PARTITION BY sensor ORDER BY ts) AS it FROM t)";
+    let plan = rig.plan(sql, Sizes { halo_file_micros: 0, ..sizes(0) }).await.unwrap();
+    let mut with_both_ends = 0;
+    for index in 0..plan.stages()[0].tasks {
+        asked.lock().clear();
+        rig.attempt(&plan, (0, index), &Outputs::new()).await.unwrap();
+        let place = |key: &String| asked.lock().iter().position(|it| it == key);
+        if let [Some(_), Some(fresh), Some(last)] = keys.each_ref().map(place) {
+            assert!(fresh < last, "{:?}", asked.lock());
+            with_both_ends += 1;
+        }
+    }
+    assert!(with_both_ends > 0);
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]

@@ -7,9 +7,9 @@ use arrow::array::{ArrayRef, Float64Array, Int64Array, RecordBatch, StringArray}
 
 use super::full_size::{farm, history};
 use super::rig::{Rig, forced, rows};
-use crate::distributed::StagedPlan;
 use crate::distributed::proof::hash;
 use crate::distributed::sizes::Sizes;
+use crate::distributed::{Output, StagedPlan};
 
 const FILE_ROWS: i64 = 1_000_000;
 const SENSORS: i64 = 80;
@@ -57,6 +57,24 @@ async fn quartiles_upload_little_in_two_passes_and_less_in_three() {
         let bytes = uploaded() - before;
         assert!(rows_per_byte * bytes < 6 * FILE_ROWS as usize, "{bytes} bytes");
     }
+
+    // Relays merge the histograms, and leave the values where they are.
+    let low_memory_group_rows = Some(LARGE_GROUP_ROWS);
+    let sizes = Sizes { low_memory_group_rows, direct_tasks: 2, buffer_bytes: 1 << 19, ..forced() };
+    let plan = rig.plan(sql, sizes).await.unwrap();
+    let outputs = rig.run(&plan).await.unwrap();
+    assert_eq!(rig.answer(&plan, &outputs).await.unwrap(), rows(&plain));
+    let relays = outputs.iter().filter(|(stage, _)| plan.stages()[**stage].relay.is_some());
+    let uploaded_and_left = relays.map(|(_, descriptors)| {
+        let mut bytes = [0, 0];
+        for Output { prefix, rows, .. } in descriptors.iter().map(|it| Output::decode(it).unwrap())
+        {
+            rows.iter().for_each(|it| bytes[usize::from(it.prefix != prefix)] += it.raw_bytes);
+        }
+        bytes
+    });
+    let bytes = Vec::from_iter(uploaded_and_left);
+    assert!(matches!(bytes[..], [[(1..), 0], [uploaded, left]] if 4 * uploaded < left), "{bytes:?}");
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -43,6 +43,8 @@ pub(super) struct Rig {
     /// One task in so many is run in parts, as if it had been taken over.
     pub taken_over: Option<usize>,
     pub batch_rows: usize,
+    /// Each task has a cache of its own.
+    pub cache_bytes: u64,
     /// Whether plans are put through the rewrites that make them read less.
     pub is_refined: bool,
     /// Whether files with copies get summaries too, and the node that takes a query searches those however small they are.
@@ -98,6 +100,7 @@ impl Rig {
             joins,
             taken_over: None,
             batch_rows: 8_192,
+            cache_bytes: 0,
             is_refined: false,
             searches: false,
             options: BTreeMap::new(),
@@ -202,7 +205,7 @@ impl Rig {
 
     /// The session of a node that knows no tables.
     fn worker(&self) -> SessionState {
-        let reader = Arc::new(Reader::new(self.bucket.object_store(), 0));
+        let reader = Arc::new(Reader::new(self.bucket.object_store(), self.cache_bytes));
         let config = session::config(3).with_batch_size(self.batch_rows);
         session::state(config.with_extension(reader), Arc::clone(&self.runtime))
     }
