@@ -125,6 +125,8 @@ pub(crate) struct Shared {
     pub(crate) early_hedges: Semaphore,
     /// What its unpaced reads have asked for and not yet received.
     pub(crate) awaited_bytes: AtomicUsize,
+    /// What the copies of those that have had no answer ask for again.
+    pub(crate) copied_bytes: AtomicUsize,
     pub(crate) usage: Mutex<Usage>,
     identity: OnceLock<Identity>,
     evidence: Evidence,
@@ -172,6 +174,7 @@ impl Bucket {
             runtime: Handle::current(),
             timings: Mutex::default(),
             awaited_bytes: AtomicUsize::default(),
+            copied_bytes: AtomicUsize::default(),
             usage: Mutex::default(),
             identity: OnceLock::new(),
             evidence: Evidence::default(),

@@ -266,13 +266,13 @@ pub(crate) struct Answered<T, F> {
 }
 
 /// Makes attempts until one answers, one fails for good, or time is up. Attempts that are given up
-/// may still reach the store. `connect` is told whether the attempt is an early copy. The pause after a failure is cut short
+/// may still reach the store. `connect` is told whether the attempt is an early copy, and `least_wait` how long ago the last was sent. The pause after a failure is cut short
 /// when `resumed_by` finds that an outage has ended.
 pub(crate) async fn persist<T, C, F>(
     env: &Env,
     resumed_by: Option<&Backpressure>,
     schedule: Schedule,
-    least_wait: impl Fn() -> Duration,
+    least_wait: impl Fn(Duration) -> Duration,
     progress: Option<&Progress>,
     connect: impl Fn(bool) -> C,
     mut attempt: impl FnMut(Option<Line>) -> F,
@@ -340,7 +340,7 @@ where
                         Error::Unavailable(format!("no answer in {:.0?}", schedule.give_up_after))
                     }));
                 }
-                let unusual = least_wait().min(SLOWEST_COPY);
+                let unusual = least_wait(env.since(last_sent)).min(SLOWEST_COPY);
                 if !flying.is_empty() && env.now() < last_sent + unusual {
                     next_attempt = (last_sent + unusual).min(env.now() + LONGEST_HEDGE);
                     continue;

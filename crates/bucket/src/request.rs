@@ -13,6 +13,7 @@ use crate::bucket::{Precedence, Shared, Traffic};
 use crate::connections::{Choice, FIRST_WINDOW_BYTES, Line, Need, Pool};
 use crate::hedge::{Answered, Haste};
 use crate::pacing::Progress;
+use crate::transfer::Awaited;
 use crate::{Bucket, Error, Result, Verb, hedge};
 
 /// An urgent read takes one more permit to be copied early for each so many bytes.
@@ -21,6 +22,13 @@ const BYTES_PER_EARLY_HEDGE: usize = 64 << 10;
 const UNHURRIED_COPY_AFTER: Duration = Duration::from_millis(500);
 /// A rural link carries this many bytes in a second, and about a tenth of that without a queue.
 const LINK_BYTES_PER_SECOND: usize = 12 << 20;
+/// No copy of a read is sent while the replies that are on their way, copies included, would take the link a round trip.
+/// A reply that loses has mostly joined the modem's queue by then, which makes more reads late, and so more copies.
+const MOST_BYTES_UNDER_WAY: usize = LINK_BYTES_PER_SECOND / 10;
+/// That does not hold for so small a read, nor for one that may have been lost.
+const ALWAYS_COPIED_BYTES: usize = 4 << 10;
+const LONGEST_WAIT_FOR_ROOM: Duration = Duration::from_millis(500);
+const LOOK_FOR_ROOM_EVERY: Duration = Duration::from_millis(20);
 /// A new connection brings a reply of this size in two round trips.
 pub(crate) const SMALL_REPLY_BYTES: u64 = 3 * FIRST_WINDOW_BYTES;
 /// A copy that has lost keeps its connection, if its answer is small and comes within this time.
@@ -69,6 +77,14 @@ impl Shared {
         at_the_link
             .min(hedge::LONGEST_HEDGE / 2)
             .max(self.backpressure.slowness().unwrap_or_default() * 3)
+    }
+
+    /// Whether the link has room for one more copy of a read of so many `bytes`. The last two of a round always have.
+    fn has_room_for_a_copy(&self, bytes: usize) -> bool {
+        let (awaited, copied) = (self.awaited_bytes.load(Relaxed), self.copied_bytes.load(Relaxed));
+        bytes <= ALWAYS_COPIED_BYTES
+            || awaited / 2 <= bytes
+            || awaited + copied + bytes <= MOST_BYTES_UNDER_WAY
     }
 
     /// The connections, if the store is distant and a new one takes long enough to matter beside a request.
@@ -200,12 +216,17 @@ impl Bucket {
             Traffic::Unhurried => UNHURRIED_COPY_AFTER,
             _ => Duration::ZERO,
         };
-        let mut is_first = true;
+        // Bulk reads are paced, and a near store's link is not the limit.
+        let is_counted = verb == Verb::Get && self.flow().is_none() && !is_near;
+        let counted_bytes = if is_counted { Awaited::size_of(body_bytes) } else { 0 };
+        let (mut is_first, mut copies) = (true, Vec::new());
         let counted_attempt = |line| {
             let mut usage = shared.usage.lock();
             usage.count(verb, 1);
             usage.bytes_written += if verb == Verb::Put { body_bytes as u64 } else { 0 };
-            let (is_first, shared) = (std::mem::take(&mut is_first), shared.clone());
+            let is_first = std::mem::take(&mut is_first);
+            copies.extend((!is_first).then(|| Awaited::new(&shared.copied_bytes, counted_bytes)));
+            let shared = shared.clone();
             attempt(shared.clone(), line).inspect(move |outcome| {
                 shared.backpressure.note_attempt(outcome.is_err());
                 if is_first {
@@ -214,7 +235,13 @@ impl Bucket {
                 }
             })
         };
-        let least_wait = || shared.least_wait_for_a_copy().max(patience);
+        let least_wait = |waited: Duration| {
+            let for_room = match shared.has_room_for_a_copy(counted_bytes) {
+                true => Duration::ZERO,
+                false => LONGEST_WAIT_FOR_ROOM.min(waited + LOOK_FOR_ROOM_EVERY),
+            };
+            shared.least_wait_for_a_copy().max(patience).max(for_room)
+        };
         let is_like_a_poll = verb == Verb::Get && body_bytes as u64 <= FIRST_WINDOW_BYTES;
         let connect = |is_early| {
             let choice = match self.traffic {

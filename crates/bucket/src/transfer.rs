@@ -27,8 +27,9 @@ const EMPTY_KEY: &str = "hints/_swarm/empty";
 const MOST_STRIPES: u64 = 8;
 /// With more bytes than this under way, it is the link that takes the time.
 const STRIPED_BELOW_BYTES: u64 = 1_500_000;
-/// Counts so many bytes as awaited, until it is dropped.
-struct Awaited<'a>(&'a AtomicUsize, usize);
+
+/// Adds so many bytes to a count, until it is dropped.
+pub(crate) struct Awaited<'a>(&'a AtomicUsize, usize);
 
 impl Drop for Awaited<'_> {
     fn drop(&mut self) {
@@ -36,12 +37,15 @@ impl Drop for Awaited<'_> {
     }
 }
 
-impl Shared {
-    fn awaiting(&self, bytes: usize) -> Awaited<'_> {
-        // A range may reach far past the end of its object.
-        let bytes = if bytes > u32::MAX as usize { 0 } else { bytes };
-        self.awaited_bytes.fetch_add(bytes, Relaxed);
-        Awaited(&self.awaited_bytes, bytes)
+impl Awaited<'_> {
+    pub(crate) fn new(count: &AtomicUsize, bytes: usize) -> Awaited<'_> {
+        count.fetch_add(bytes, Relaxed);
+        Awaited(count, bytes)
+    }
+
+    /// What a read of so many bytes counts for. A range may reach far past the end of its object.
+    pub(crate) fn size_of(asked_bytes: usize) -> usize {
+        if asked_bytes > u32::MAX as usize { 0 } else { asked_bytes }
     }
 }
 
@@ -222,7 +226,10 @@ impl Bucket {
     ) -> Result<Option<Object>> {
         let key: Arc<str> = key.into();
         let asked_bytes = range.as_ref().map_or(0, |it| it.end.saturating_sub(it.start) as usize);
-        let _awaited = self.flow().is_none().then(|| self.shared.awaiting(asked_bytes));
+        let _awaited = self
+            .flow()
+            .is_none()
+            .then(|| Awaited::new(&self.shared.awaited_bytes, Awaited::size_of(asked_bytes)));
         let mut rounds_left = ROUNDS;
         loop {
             let (key, asked) = (key.clone(), range.clone());

@@ -35,6 +35,11 @@ const ROUTINE: Question = &[
     [&[Whole(16, 1)], &[Whole(10, 25), Ranges(10, 3), Ranges(4, 60)]],
     [&[Whole(1, 1)], &[Ranges(10, 3), Ranges(10, 25), Ranges(2, 150), Ranges(1, 300)]],
 ];
+const DASHBOARD: Question = &[
+    [&[Whole(1, 25), Whole(3, 1)], &[Whole(1, 5)]],
+    [&[Whole(16, 1)], &[Ranges(30, 28), Ranges(20, 7), Ranges(20, 67)]],
+    [&[Whole(1, 1)], &[Ranges(40, 10), Ranges(30, 50), Ranges(10, 150), Ranges(3, 300)]],
+];
 
 struct Board {
     store: SimStore,
@@ -51,18 +56,24 @@ struct Cost {
     connections: u64,
 }
 
+fn rural_site() -> Site {
+    Site::new(100.0, 15.0, Duration::from_millis(250))
+}
+
 impl Board {
     /// One of 700.
     async fn on(profile: Profile) -> Board {
-        let (store, site) =
-            (SimStore::new(0, profile), Site::new(100.0, 15.0, Duration::from_millis(250)));
+        Board::at(SimStore::new(0, profile), &rural_site()).await
+    }
+
+    async fn at(store: SimStore, site: &Site) -> Board {
         let (node, worker) = (store.connect(), store.connect());
         for kilobytes in [1, 5, 25, 1_000] {
             let noise = (0..kilobytes * 1_000).map(|_| store.env().random_u64() as u8);
             node.0.put(&kilobytes.to_string(), Bytes::from_iter(noise)).await.unwrap();
         }
         for (bucket, link) in [&node, &worker] {
-            link.join(&site);
+            link.join(site);
             bucket.keep_connections(7);
             bucket.get("1").await.unwrap();
         }
@@ -231,4 +242,27 @@ async fn a_round_of_few_reads_and_one_of_large_reads_have_short_tails() {
         println!("{cost:?}");
         assert!(cost.p99_ms < most_ms && cost.requests < 12);
     }
+}
+
+/// Their answers need half of the link, as in a crowd of 300 people.
+#[tokio::test(start_paused = true)]
+async fn the_copies_of_a_sheds_reads_do_not_jam_its_link() {
+    let (store, site) = (SimStore::new(0, Profile::rural()), rural_site());
+    let boards = join_all((0..17).map(|_| Board::at(store.clone(), &site))).await;
+    let visit = async |board: &Board| {
+        let (env, mut waits) = (board.store.env(), Vec::new());
+        board.poll_for(IDLE * 4).await;
+        for turn in 0..60 {
+            board.poll_for(Duration::from_secs(14).mul_f64(env.random_fraction())).await;
+            let began = env.now();
+            board.ask([LOOK_UP, DASHBOARD][turn % 2]).await;
+            waits.extend((turn % 2 == 0).then(|| env.since(began)));
+        }
+        waits
+    };
+    let mut waits = join_all(boards.iter().map(visit)).await.concat();
+    waits.sort_unstable();
+    let [median, ninth_decile, p99] = [50, 90, 99].map(|it| waits[waits.len() * it / 100]);
+    println!("look-ups: {median:?}, {ninth_decile:?}, {p99:?}");
+    assert!(p99 < Duration::from_secs(2));
 }
