@@ -3,7 +3,7 @@
 //! There are three admission classes. Every statement starts in the first, which only bounds how many are under way,
 //! and which none may stay in for long. The places of the second are [grants](super::memory) of memory.
 //! Queries for the swarm have the third, which keeps one node from filling the board. Beside those are a
-//! few places in the [fast path](super::fast_path), and for queries that only wait for a slow client.
+//! few places in the [fast path](super::fast_path), and for queries that last only because they wait: for the store, a core or a slow client.
 //!
 //! Within an admission class users take turns, and the one who holds the fewest places goes first. A user who is
 //! alone may have them all, and gives grants back when they are [owed](Admission::places_owed) to another.
@@ -33,6 +33,8 @@ const SWARM_PLACES: usize = 8;
 pub(super) const FAST_PATH_PLACES: usize = 4;
 /// Such a query holds memory that it has not declared, and that no grant then stands for.
 const SLOW_READER_PLACES: usize = 2;
+/// For [light](super::Share::is_light) questions that have outlasted their time. A dashboard has five.
+pub(super) const DELAYED_PLACES: usize = 16;
 
 /// Running work may take free places ahead of those who queue, until one of them has waited this long.
 const OVERTAKEN_FOR: Duration = Duration::from_secs(3);
@@ -84,6 +86,7 @@ pub struct Admission {
     memory: Arc<AdmissionClass>,
     fast_path: Arc<AdmissionClass>,
     slow_readers: Arc<AdmissionClass>,
+    delayed: Arc<AdmissionClass>,
 }
 
 #[derive(Debug)]
@@ -162,6 +165,7 @@ impl Admission {
             // All who wait for it are in the light admission class too, which bounds them.
             fast_path: admission_class(FAST_PATH_PLACES, usize::MAX, Order::NewestFirst),
             slow_readers: admission_class(SLOW_READER_PLACES, 0, Order::OldestFirst),
+            delayed: admission_class(DELAYED_PLACES, 0, Order::OldestFirst),
         }
     }
 
@@ -181,9 +185,12 @@ impl Admission {
 
     /// Leave to go on without a grant at the pace of a slow client, if it can be had now.
     pub(super) fn slow_reader_place(&self, user: &User) -> Option<Place> {
-        let mut place = self.slow_readers.join(user, 1);
-        place.was_called = place.called.try_recv().is_ok();
-        place.was_called.then_some(place)
+        self.slow_readers.free_place(user)
+    }
+
+    /// Leave for a light question to go on without a grant although it is late, if that can be had now.
+    pub(super) fn delayed_place(&self, user: &User) -> Option<Place> {
+        self.delayed.free_place(user)
     }
 
     /// Waits for a grant of so many `places` of memory.
@@ -348,6 +355,12 @@ impl Place {
 }
 
 impl AdmissionClass {
+    fn free_place(self: &Arc<Self>, user: &User) -> Option<Place> {
+        let mut place = self.join(user, 1);
+        place.was_called = place.called.try_recv().is_ok();
+        place.was_called.then_some(place)
+    }
+
     fn idle_waiters(&self) -> usize {
         let line = self.line.lock();
         line.users.values().flat_map(|it| &it.waiting).filter(|it| !it.is_running).count()

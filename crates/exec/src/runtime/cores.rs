@@ -4,8 +4,11 @@
 //! has put their tasks in. On a board with four threads and one core, a look-up would have a quarter of it beside a
 //! scan. So a thread takes a task only if there is a core for it, and the background leaves to the foreground those
 //! that it is using. `journal/one-core-for-the-light-question.md` has the figures.
+//!
+//! Where the processor is rationed, the background would use up the ration while a question waits for the store, and each
+//! reply would then wait for the next. So there it stands still from a light question's first step to its end.
 
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use super::memory::Share;
@@ -19,6 +22,12 @@ const LIGHT: Duration = Duration::from_millis(250);
 /// The background stands still for as long as it has run, up to this. After that it has what the kernel gives it.
 const LONGEST_STANDSTILL: Duration = Duration::from_secs(2);
 
+/// The processor is rationed if the background's latest steps have taken this many times their processor time.
+const RATIONED_ABOVE: f64 = 2.5;
+const LATEST_STEPS: Duration = Duration::from_secs(1);
+/// A light question that lasts longer is waiting for its client, or for a store that is away.
+const QUESTION_LASTS: Duration = Duration::from_secs(5);
+
 /// The steps that are under way, on so many cores.
 #[derive(Debug)]
 pub(super) struct Cores {
@@ -27,6 +36,11 @@ pub(super) struct Cores {
     /// For how long the background has stood still and not made up for it, and since when it does so now.
     stood_still: Duration,
     still_since: Option<Instant>,
+    /// The clients' statements that have had a step, for as long as they are light.
+    questions: Vec<Weak<Share>>,
+    /// How long the background's latest steps took, and their processor time.
+    took: Duration,
+    cpu: Duration,
 }
 
 #[derive(Debug)]
@@ -43,7 +57,22 @@ pub(crate) fn available() -> usize {
 
 impl Cores {
     pub(super) fn new(count: usize) -> Cores {
-        Cores { count, steps: Vec::new(), stood_still: Duration::ZERO, still_since: None }
+        let (steps, stood_still, still_since, questions, took, cpu) = Default::default();
+        Cores { count, steps, stood_still, still_since, questions, took, cpu }
+    }
+
+    fn is_rationed(&self) -> bool {
+        self.took > LATEST_STEPS / 10 && self.took > self.cpu.mul_f64(RATIONED_ABOVE)
+    }
+
+    fn has_a_question(&mut self, now: Instant) -> bool {
+        let is_under_way = |it: Arc<Share>| {
+            !it.unwanted.is_cancelled()
+                && it.is_light()
+                && now < it.account.opened() + QUESTION_LASTS
+        };
+        self.questions.retain(|it| it.upgrade().is_some_and(is_under_way));
+        !self.questions.is_empty()
     }
 
     /// Whether a thread that has a task waiting may take it.
@@ -59,7 +88,8 @@ impl Cores {
             return free > 0;
         }
         let goes_first = |it: &&Step| !it.is_background && !it.query.unwanted.is_cancelled();
-        let is_free = self.steps.iter().filter(goes_first).count() < free;
+        let is_free = self.steps.iter().filter(goes_first).count() < free
+            && !(self.is_rationed() && self.has_a_question(now));
         let stood = self.still_since.take().map_or(Duration::ZERO, |since| now - since);
         self.stood_still = LONGEST_STANDSTILL.min(self.stood_still + stood);
         let has_room = is_free || self.stood_still == LONGEST_STANDSTILL;
@@ -68,15 +98,30 @@ impl Cores {
     }
 
     pub(super) fn begin(&mut self, query: Arc<Share>, is_background: bool, started: Instant) {
+        let is_known = self.questions.iter().any(|it| it.as_ptr() == Arc::as_ptr(&query));
+        if !is_background && !is_known && query.account.user().is_client() {
+            self.questions.retain(|it| it.strong_count() > 0);
+            query.account.opened();
+            self.questions.push(Arc::downgrade(&query));
+        }
         self.steps.push(Step { query, is_background, started });
     }
 
-    /// Ends the step of `query` that had `started` then, and has had so much `cpu`.
-    pub(super) fn end(&mut self, query: &Arc<Share>, started: Instant, cpu: Duration) {
+    /// Ends the step of `query` that had `started` then, `took` so long, and has had so much `cpu`.
+    pub(super) fn end(
+        &mut self,
+        query: &Arc<Share>,
+        started: Instant,
+        took: Duration,
+        cpu: Duration,
+    ) {
         let is_it = |it: &Step| it.started == started && Arc::ptr_eq(&it.query, query);
         let step = self.steps.iter().position(is_it).expect("it has begun");
         if self.steps.swap_remove(step).is_background {
-            self.stood_still = self.stood_still.saturating_sub(cpu);
+            let fade = if self.took > LATEST_STEPS { 2 } else { 1 };
+            (self.took, self.cpu) = (self.took / fade + took, self.cpu / fade + cpu);
+            let has_run = if self.is_rationed() { took } else { cpu };
+            self.stood_still = self.stood_still.saturating_sub(has_run);
         }
     }
 
@@ -90,6 +135,7 @@ impl Cores {
 mod tests {
     use super::super::account::now;
     use super::super::tests::{having_had, light, runner};
+    use super::super::{Account, Class, User};
     use super::*;
 
     const FOREGROUND: bool = false;
@@ -125,6 +171,25 @@ mod tests {
     }
 
     #[tokio::test]
+    async fn on_a_rationed_core_the_background_also_stands_still_between_the_steps_of_a_question() {
+        for (slowness, has_room) in [(1, true), (4, false)] {
+            let (runner, start, mut cores) = (runner(), now(), Cores::new(1));
+            let (account, scan) = (Account::of(User::named("client")), light(&runner).await);
+            let question = runner.admit(Class::Light, &account).await.unwrap();
+            for _ in 0..50 {
+                cores.begin(Arc::clone(&scan.share), BACKGROUND, start);
+                cores.end(&scan.share, start, STEP * slowness, STEP);
+            }
+            assert!(cores.has_room(BACKGROUND, start));
+            cores.begin(Arc::clone(&question.share), FOREGROUND, start);
+            cores.end(&question.share, start, STEP, STEP);
+            assert_eq!(cores.has_room(BACKGROUND, start), has_room);
+            drop(question);
+            assert!(cores.has_room(BACKGROUND, start));
+        }
+    }
+
+    #[tokio::test]
     async fn a_foreground_that_never_rests_holds_the_background_back_for_half_of_the_time() {
         let (runner, start) = (runner(), now());
         let (short, long, mut cores) = (light(&runner).await, light(&runner).await, Cores::new(1));
@@ -133,7 +198,7 @@ mod tests {
             let has_room = cores.has_room(BACKGROUND, *at);
             if has_room {
                 cores.begin(Arc::clone(&long.share), BACKGROUND, *at);
-                cores.end(&long.share, *at, STEP);
+                cores.end(&long.share, *at, STEP, STEP);
             }
             has_room
         };

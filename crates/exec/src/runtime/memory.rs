@@ -89,6 +89,10 @@ const SPARE_PERCENT: usize = 6;
 /// A query that has had less than this will most likely end soon, so it may borrow idle granted memory.
 const YOUNG: Duration = Duration::from_secs(2);
 
+/// The heaviest questions that summaries answer take about half of these.
+const LIGHT_CPU: Duration = Duration::from_secs(1);
+const LIGHT_READ_BYTES: u64 = 64 << 20;
+
 /// Spilling less than this frees nothing worth having.
 const MIN_SPILL_BYTES: usize = 4 << 20;
 /// The room of operators that can spill, in a query's last attempt on the smallest node.
@@ -491,6 +495,14 @@ impl Share {
     /// What the query may hold in operators that cannot give it back.
     pub fn fair_bytes(&self) -> usize {
         self.memory.bytes(self.memory.grant_for(self.class.max(Class::Heavy)))
+    }
+
+    /// Whether it has so far done no more than a light question does, however long that has taken.
+    pub(crate) fn is_light(&self) -> bool {
+        self.class == Class::Light
+            && !self.account.traffic().is_of_a_scan()
+            && self.account.cpu() < LIGHT_CPU
+            && self.account.profile().read_bytes < LIGHT_READ_BYTES
     }
 
     /// Whether it has the grant of a query that runs for long, or could take it now.

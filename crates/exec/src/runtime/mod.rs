@@ -1,7 +1,8 @@
 //! Running work within the node's means: a place in the queue, a share of memory, the right threads.
 //!
 //! No estimate decides any of that. Every query starts at once, as [`Class::Light`]. The [`scheduler`]
-//! gives it threads ahead of those that have had more, and it takes [`memory`] as it needs it.
+//! gives it threads ahead of those that have had more, and it takes [`memory`] as it needs it. It is judged by what it has
+//! used, and not by how long that has taken.
 //!
 //! Only when the node's memory is all given out does anything queue. Until its first row has left a query
 //! can simply be started again, so one that cannot have the memory that it needs waits for a grant of
@@ -58,14 +59,17 @@ pub use self::memory::Cache;
 use self::memory::{GRANTS_PERCENT, Memory, Share};
 use self::outbox::{Outbox, Signals};
 pub use self::profile::{Activity, Profile};
+use self::scheduler::Scheduler;
 pub(crate) use self::scheduler::spawn;
 pub use self::scheduler::with_current_query;
 use self::spill::Spills;
 pub use self::traffic::Traffic;
 use crate::error::{Error, ErrorKind, Result};
 
-/// How long a query may run without a grant of memory.
+/// How long a query may run without a grant of memory, unless it has been [delayed](Runner::until_overdue).
 const LIGHT_TIME: Duration = Duration::from_secs(3);
+/// A statement is not cut short in its planning before it has had this much of a processor.
+const LIGHT_PLANNING_CPU: Duration = Duration::from_millis(400);
 
 const HELD_BACK_BYTES: usize = 256 * 1024;
 
@@ -299,7 +303,11 @@ impl Runner {
             let (first, had_its_turn) = {
                 let mut first = pin!(first_rows_in(&mut rows, share.fast_path.as_deref()));
                 *share.awaits_first_rows.lock() = true;
-                let in_time = self.env.timeout(LIGHT_TIME, &mut first).await;
+                let in_time = tokio::select! {
+                    biased;
+                    first = &mut first => Some(first),
+                    () = self.until_overdue(&share) => None,
+                };
                 *share.awaits_first_rows.lock() = false;
                 match in_time {
                     // The rest of these rows will not come.
@@ -337,6 +345,22 @@ impl Runner {
                 Some(class) => self.admit_since(arrived, class, &share.account).await?,
                 None => self.admit_for_long(arrived, &share.account).await?,
             };
+        }
+    }
+
+    /// Returns when a query that has sent no rows must have a grant to go on. A light question that a slow board, card or
+    /// store has delayed needs none, or it would wait for the end of whatever scans have them all.
+    async fn until_overdue(&self, share: &Share) {
+        self.env.sleep(LIGHT_TIME).await;
+        let goes_on = || !share.may_run_long() && share.is_light() && !self.memory.is_near_limit();
+        if share.fast_path.is_none()
+            && goes_on()
+            && let Some(_place) = self.admission.delayed_place(share.account.user())
+        {
+            share.hold(None);
+            while goes_on() {
+                self.env.sleep(LOOK_INTERVAL).await;
+            }
         }
     }
 
@@ -405,6 +429,9 @@ impl Runner {
     /// and queues for a grant while it runs. Returns only if that queue refuses it.
     async fn move_up_when_overdue(&self, share: &Share) -> Error {
         self.env.sleep(2 * LIGHT_TIME).await;
+        while *share.awaits_first_rows.lock() {
+            self.env.sleep(LOOK_INTERVAL).await;
+        }
         share.hold(None);
         if !share.may_run_long() {
             match self.admission.grant(self.memory.long_grant(), share.account.user()).await {
@@ -546,13 +573,14 @@ impl Permit {
     {
         let share = Arc::clone(&self.share);
         let work = share.stopped.clone().run_until_cancelled_owned(work);
-        let task = self.compute.scheduler().spawn(Arc::clone(&share), work.boxed());
+        let scheduler = Arc::clone(self.compute.scheduler());
+        let task = scheduler.spawn(Arc::clone(&share), work.boxed());
         let (env, can_restart) = (self.env.clone(), self.can_restart);
         async move {
             let outcome = tokio::select! {
                 biased;
                 outcome = AssertUnwindSafe(task).catch_unwind() => outcome,
-                error = outstay(&env, &share), if can_restart => return Err(error),
+                error = outstay(&env, &scheduler, &share), if can_restart => return Err(error),
             };
             match outcome {
                 _ if let Some(error) = share.failure.get() => Err(share.blame(error.clone())),
@@ -567,13 +595,13 @@ impl Permit {
 }
 
 /// Returns if the step that a light statement is at has had its time, and the statement must wait for more.
-async fn outstay(env: &Env, share: &Share) -> Error {
+async fn outstay(env: &Env, scheduler: &Scheduler, share: &Share) -> Error {
     if let Some(fast_path) = &share.fast_path {
         return fast_path.run_out(env, &share.account).await;
     }
-    // Waiting for the store, or for a thread, does not make a statement heavy.
+    // Waiting for the store, a thread or a core does not make a statement heavy.
     let mut busy = Duration::ZERO;
-    while busy < LIGHT_TIME {
+    while busy < LIGHT_TIME || scheduler.cpu_so_far(share) < LIGHT_PLANNING_CPU {
         env.sleep(LOOK_INTERVAL).await;
         busy += if share.account.is_running() { LOOK_INTERVAL } else { Duration::ZERO };
     }

@@ -365,6 +365,13 @@ impl Scheduler {
             / at_once as u32
     }
 
+    /// What `query` has computed, with its steps that are under way.
+    pub(super) fn cpu_so_far(&self, query: &Share) -> Duration {
+        let all = self.all.lock();
+        query.account.cpu()
+            + all.iter().filter_map(|it| it.0.cpu_in_step_of(query)).sum::<Duration>()
+    }
+
     fn is_long(&self, account: &Account) -> bool {
         account.cpu() > FOREGROUND_TIME * self.threads
     }
@@ -502,7 +509,7 @@ impl Scheduler {
             let (account, scheduler) = (query.account.clone(), Arc::clone(&self));
             let cpu_before = thread_cpu();
             account.task_starts();
-            thread.begin_step(Arc::clone(&query), started);
+            thread.begin_step(Arc::clone(&query), started, cpu_before);
             CURRENT.set(Some(Slice {
                 scheduler,
                 query: Arc::clone(&query),
@@ -513,7 +520,7 @@ impl Scheduler {
             drop(CURRENT.take());
             let is_written_off = thread.end_step();
             let (took, cpu) = (now() - started, thread_cpu().saturating_sub(cpu_before));
-            self.cores.lock().end(&query, started, cpu);
+            self.cores.lock().end(&query, started, took, cpu);
             thread_nanos.fetch_add(took.as_nanos() as u64, Relaxed);
             self.thread_nanos.fetch_add(took.as_nanos() as u64, Relaxed);
             account.task_stops(took, cpu);

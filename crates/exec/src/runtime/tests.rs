@@ -466,6 +466,58 @@ async fn a_query_that_finds_no_memory_at_its_first_try_is_refused_a_minute_after
     assert_eq!(runner.env.since(came).as_secs(), 60);
 }
 
+/// Its rows take a fifth of a second more than twice the time of a light query, for want of nothing but the store.
+async fn delayed_rows(runner: &Arc<Runner>, permit: Permit) -> Result<Rows> {
+    let delay = 2 * LIGHT_TIME + 2 * LOOK_INTERVAL;
+    let end = |env: Env| {
+        stream::once(async move { env.sleep(delay).await }).flat_map(|()| stream::empty())
+    };
+    runner.stream(permit, |_| end(runner.env.clone())).await
+}
+
+#[tokio::test]
+async fn a_light_question_that_is_delayed_does_not_wait_for_the_grants_of_scans() {
+    let runner = Arc::new(runner());
+    let _scans = runner.admit(Class::Alone, &Account::default()).await.unwrap();
+    let heavy = having_had(&runner, Duration::from_secs(5)).await;
+    let heavy_account = heavy.account().clone();
+    let mut questions = Vec::new();
+    for _ in 0..admission::DELAYED_PLACES {
+        questions.push(delayed_rows(&runner, light(&runner).await));
+    }
+    let answers = runner.env.timeout(10 * LIGHT_TIME, futures::future::try_join_all(questions));
+    let mut heavy = pin!(delayed_rows(&runner, heavy));
+    tokio::select! {
+        answers = answers => assert!(answers.is_some_and(|it| it.is_ok()), "they waited for a grant"),
+        _ = &mut heavy => panic!("a heavy query ran without a grant"),
+    }
+    assert_eq!((heavy_account.profile().restarts, runner.admission.queued()), (1, 1));
+}
+
+/// Sleeping stands for waiting for a core.
+#[tokio::test]
+async fn planning_is_cut_short_for_what_it_computes_and_not_for_its_wait_for_a_core() {
+    let (runner, done) = (runner(), Arc::new(AtomicBool::new(false)));
+    let _scans = runner.admit(Class::Alone, &Account::default()).await.unwrap();
+    let plan = async |step: Box<dyn Fn() -> bool + Send>| {
+        let (permit, _) = runner.admit_statement(&Account::default(), 0).await.unwrap();
+        let planning = async move {
+            while step() {}
+            Ok(())
+        };
+        permit.run(planning).await
+    };
+    let starved = || {
+        std::thread::sleep(LIGHT_TIME + 10 * LOOK_INTERVAL);
+        false
+    };
+    assert_eq!(plan(Box::new(starved)).await, Ok(()));
+    let is_done = Arc::clone(&done);
+    let endless = plan(Box::new(move || !is_done.load(SeqCst))).await;
+    done.store(true, SeqCst);
+    assert!(endless.unwrap_err().is_cut_short());
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_query_that_has_waited_for_its_grant_remembers_when_it_came() {
     let (runner, account) = (runner_in(Env::simulated(1)), Account::default());

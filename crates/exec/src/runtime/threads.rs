@@ -34,7 +34,9 @@ pub(super) struct Thread {
 struct Step {
     query: Arc<Share>,
     started: Instant,
-    /// The thread's processor time up to which a query in the fast path has been charged.
+    /// The thread's processor time then.
+    cpu_before: Duration,
+    /// That time up to which a query in the fast path has been charged.
     charged: Duration,
     /// That time when the query was first seen to be unwanted.
     in_vain_since: Option<Duration>,
@@ -71,10 +73,17 @@ impl Thread {
     }
 
     /// For the thread itself to call.
-    pub(super) fn begin_step(&self, query: Arc<Share>, started: Instant) {
-        let charged = if query.fast_path.is_some() { thread_cpu() } else { Duration::ZERO };
+    pub(super) fn begin_step(&self, query: Arc<Share>, started: Instant, cpu_before: Duration) {
+        let (charged, in_vain_since, written_off_at) = (cpu_before, None, None);
         *self.step.lock() =
-            Some(Step { query, started, charged, in_vain_since: None, written_off_at: None });
+            Some(Step { query, started, cpu_before, charged, in_vain_since, written_off_at });
+    }
+
+    /// What it has computed in this step, if that is one of `query`.
+    pub(super) fn cpu_in_step_of(&self, query: &Share) -> Option<Duration> {
+        let step = self.step.lock();
+        let step = step.as_ref().filter(|it| std::ptr::eq(&*it.query, query))?;
+        Some(self.cpu_in(step).saturating_sub(step.cpu_before))
     }
 
     /// For the thread itself to call. Returns whether it has been written off, and so must end.
@@ -118,7 +127,7 @@ impl Thread {
 
     /// A clock of its processor time. Where the system has none, it is taken to have had a core throughout `step`.
     fn cpu_in(&self, step: &Step) -> Duration {
-        self.cpu().unwrap_or_else(|| now() - step.started)
+        self.cpu().unwrap_or_else(|| step.cpu_before + (now() - step.started))
     }
 
     /// User and system time are the 12th and 13th fields after the thread's name.
