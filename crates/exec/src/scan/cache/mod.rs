@@ -6,7 +6,7 @@
 //! never reused, so what another bucket left here is never asked for, and ages out.
 //!
 //! No query depends on the disk. A read waits for as long as the disk [makes progress](reads), and is not
-//! even begun while it is stalled. Writes go on in the background, and are dropped when they fall behind.
+//! even begun while it is stalled. Those of light questions go first. Writes go on in the background, and are dropped when they fall behind.
 
 mod extent;
 mod index;
@@ -30,9 +30,9 @@ use self::extent::{Extent, ObjectId};
 use self::index::{BLOCK_BYTES, Index};
 use self::reads::{PATIENCE, ReadQueue, Speed};
 use super::ScanFile;
-use crate::runtime::DiskCache;
+use crate::runtime::{DiskCache, with_current_query};
 
-/// Reads up to this size have a queue of their own, so that a look-up does not wait behind a scan.
+/// A scan's reads of up to this size have a queue of their own, so that its footers do not wait behind another's pages.
 const SHORT_READ_BYTES: u64 = 256 << 10;
 
 /// The writer waits this long for the neighbours of a range.
@@ -106,6 +106,7 @@ impl QueuedWrite {
 pub struct Disk {
     files: Arc<Files>,
     io: Handle,
+    light_reads: ReadQueue,
     short_reads: ReadQueue,
     long_reads: ReadQueue,
     writes: mpsc::UnboundedSender<Queued>,
@@ -123,10 +124,12 @@ impl Disk {
         let (dir, (counts, speed, listed)) = (config.dir, Default::default());
         let files = Arc::new(Files { dir, env: env.clone(), index, counts, speed, listed });
         let (writes, queue) = mpsc::unbounded_channel();
+        let light_reads = ReadQueue::new(&env);
         Disk {
             io: Handle::current(),
-            short_reads: ReadQueue::new(&env),
-            long_reads: ReadQueue::new(&env),
+            short_reads: ReadQueue::behind(&light_reads),
+            long_reads: ReadQueue::behind(&light_reads),
+            light_reads,
             writes,
             backlog: Arc::new(Semaphore::new(backlog_bytes)),
             listing_due: env.now() + LONGEST_LISTING,
@@ -159,6 +162,7 @@ impl Disk {
         let count = held.len();
         let queue = match held.iter().flatten().map(|(wanted, _)| wanted.length()).sum() {
             0 => return vec![None; count],
+            _ if with_current_query(|it| it.is_light()) == Some(true) => &self.light_reads,
             1..=SHORT_READ_BYTES => &self.short_reads,
             _ => &self.long_reads,
         };
@@ -180,8 +184,8 @@ impl Disk {
 
     /// Resolves once reads have stood still for about so long, which no busy disk lets them.
     pub async fn until_stalled_for(&self, time: Duration) {
-        let has_stood =
-            || [&self.short_reads, &self.long_reads].iter().any(|it| it.has_stood_for(time));
+        let queues = [&self.light_reads, &self.short_reads, &self.long_reads];
+        let has_stood = || queues.iter().any(|it| it.has_stood_for(time));
         // A queue that was idle seems to have stood, for the moment between a turn and its note.
         let mut looks = 0;
         while looks < 2 {
@@ -347,9 +351,9 @@ impl Files {
         let (mut bytes, mut began) = (Vec::with_capacity(wanted.length() as usize), self.env.now());
         for &extent in from {
             let note_call = |bytes| {
-                let now = self.env.now();
-                self.speed.lock().note_call(bytes, std::mem::replace(&mut began, now), now);
+                self.speed.lock().note_call(bytes, began, self.env.now());
                 note_progress();
+                began = self.env.now();
             };
             let file = File::open(self.path(extent));
             if file.and_then(|file| extent.read(&file, wanted, &mut bytes, note_call)).is_err() {

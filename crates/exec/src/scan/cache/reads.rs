@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use apiary_bucket::{Env, Moment};
-use parking_lot::Mutex;
+use parking_lot::{Condvar, Mutex};
 use tokio::sync::Semaphore;
 
 /// A disk that has yielded nothing for this long is stalled. The store would have answered by then.
@@ -13,6 +13,27 @@ pub(super) const PATIENCE: Duration = Duration::from_millis(500);
 
 /// A stalled disk can hold this many threads of each queue.
 pub(super) const READS_AT_ONCE: usize = 4;
+
+/// How long a read stands aside between two calls to the disk. Neither starves, and neither seems stalled.
+const LONGEST_PAUSE: Duration = Duration::from_millis(100);
+
+/// How many reads of a queue are at the disk.
+#[derive(Debug, Default)]
+struct AtTheDisk(Mutex<usize>, Condvar);
+
+impl AtTheDisk {
+    fn during<T>(&self, read: impl FnOnce() -> T) -> T {
+        *self.0.lock() += 1;
+        let outcome = read();
+        *self.0.lock() -= 1;
+        self.1.notify_all();
+        outcome
+    }
+
+    fn stand_aside(&self) {
+        self.1.wait_while_for(&mut self.0.lock(), |reads| *reads > 0, LONGEST_PAUSE);
+    }
+}
 
 /// When something last moved.
 #[derive(Debug, Clone)]
@@ -49,12 +70,21 @@ pub(super) struct ReadQueue {
     env: Env,
     turns: Arc<Semaphore>,
     progress: LastProgress,
+    at_the_disk: Arc<AtTheDisk>,
+    /// The reads that go first. A card serves calls in turn, so each of theirs would wait for one of every other read.
+    ahead: Option<Arc<AtTheDisk>>,
 }
 
 impl ReadQueue {
     pub(super) fn new(env: &Env) -> ReadQueue {
         let turns = Arc::new(Semaphore::new(READS_AT_ONCE));
-        ReadQueue { env: env.clone(), turns, progress: LastProgress::new(env) }
+        let (progress, at_the_disk) = (LastProgress::new(env), Arc::default());
+        ReadQueue { env: env.clone(), turns, progress, at_the_disk, ahead: None }
+    }
+
+    /// A queue whose reads pause while any of `first` is at the disk.
+    pub(super) fn behind(first: &ReadQueue) -> ReadQueue {
+        ReadQueue { ahead: Some(Arc::clone(&first.at_the_disk)), ..ReadQueue::new(&first.env) }
     }
 
     pub(super) fn is_stalled(&self) -> bool {
@@ -73,7 +103,7 @@ impl ReadQueue {
         self,
         read: impl FnOnce(&dyn Fn()) -> T + Send + 'static,
     ) -> Option<T> {
-        let ReadQueue { env, turns, progress } = self;
+        let ReadQueue { env, turns, progress, at_the_disk, ahead } = self;
         let turn = match Arc::clone(&turns).try_acquire_owned() {
             Ok(turn) => turn,
             Err(_) => progress.wait_for(&env, turns.acquire_owned()).await?.ok()?,
@@ -84,7 +114,11 @@ impl ReadQueue {
         let read = move || {
             // The turn ends when the disk answers, not when the query stops waiting.
             let _turn = turn;
-            read(&|| both.iter().for_each(|progress| progress.note(&clock)))
+            let between_calls = || {
+                both.iter().for_each(|progress| progress.note(&clock));
+                ahead.iter().for_each(|reads| reads.stand_aside());
+            };
+            at_the_disk.during(|| read(&between_calls))
         };
         own.wait_for(&env, env.compute(read)).await
     }

@@ -230,3 +230,44 @@ async fn a_long_queue_at_a_disk_that_makes_progress_is_waited_out() {
     let reads = join_all((0..3 * READS_AT_ONCE).map(|_| queue.clone().run(slow_read))).await;
     assert!(reads.iter().all(Option::is_some));
 }
+
+/// The pipe stands for a card that is busy with the scan's reads.
+#[tokio::test]
+async fn a_light_question_does_not_queue_at_the_disk_behind_a_scan() {
+    let dir = tempfile::tempdir().unwrap();
+    let disk = Arc::new(open(dir.path(), 1 << 30));
+    fill(&disk, 0..2).await;
+    let busy = path(&disk, 0);
+    fs::remove_file(&busy).unwrap();
+    make_pipe(&busy);
+    join_all((0..READS_AT_ONCE).map(|_| held(&disk, 0..1))).await;
+
+    let (runner, its_disk) = (crate::runtime::tests::runner(), Arc::clone(&disk));
+    let question = crate::runtime::tests::light(&runner).await;
+    let found = question.run(async move { Ok(held(&its_disk, 1..2).await) }).await;
+    let _end = File::options().read(true).write(true).open(busy).unwrap();
+    assert_eq!(found, Ok(vec![1]));
+}
+
+#[tokio::test]
+async fn a_scan_pauses_between_its_calls_to_the_disk_while_a_question_reads() {
+    let env = Env::system();
+    let questions = ReadQueue::new(&env);
+    let (scans, clock) = (ReadQueue::behind(&questions), env.clone());
+    let (has_begun, begun) = oneshot::channel();
+    let (has_ended, ended) = std::sync::mpsc::channel::<()>();
+    let question = questions.run(move |_| (has_begun.send(()), ended.recv()));
+    let scan = async {
+        begun.await.unwrap();
+        let pause = move |between_calls: &dyn Fn()| {
+            let before = clock.now();
+            between_calls();
+            drop(has_ended);
+            clock.since(before)
+        };
+        scans.run(pause).await
+    };
+    // On a starved machine the pause may be so long that the read is given up.
+    let (_, pause) = tokio::join!(question, scan);
+    assert!(pause.is_none_or(|it| it >= PATIENCE / 10), "{pause:?}");
+}
