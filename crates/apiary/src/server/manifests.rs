@@ -9,6 +9,8 @@ use std::{fs, io};
 use apiary_bucket::Task;
 use apiary_table::{Manifest, Tables};
 
+use super::spill;
+
 const FOLDER: &str = "manifests";
 /// A manifest of fewer files is soon fetched, and soon replaced.
 const FEWEST_FILES: usize = 256;
@@ -21,11 +23,13 @@ const UPDATE_EVERY: Duration = Duration::from_secs(6 * 60 * 60);
 
 /// Gives `tables` those that are in the cache with this id, and then keeps theirs there until the task is dropped.
 pub(super) fn keep(cache_dir: &Path, cache_id: u32, tables: Tables) -> Task<()> {
-    let folder = cache_dir.join(FOLDER).join(format!("{cache_id:08x}"));
+    let (cache_dir, folder) = (cache_dir.to_owned(), folder_of(cache_dir, cache_id));
     let env = tables.member().bucket().env().clone();
     env.clone().spawn(async move {
         let (from, to) = (folder.clone(), tables.clone());
         let mut kept = env.compute(move || offer_all(&from, &to)).await;
+        let ours = folder.clone();
+        env.compute(move || remove_orphans(&cache_dir, &ours)).await;
         let mut updated = env.now();
         loop {
             env.sleep(LOOK_EVERY).await;
@@ -40,6 +44,20 @@ pub(super) fn keep(cache_dir: &Path, cache_id: u32, tables: Tables) -> Task<()> 
             }
         }
     })
+}
+
+fn folder_of(cache_dir: &Path, cache_id: u32) -> PathBuf {
+    cache_dir.join(FOLDER).join(format!("{cache_id:08x}"))
+}
+
+/// Deletes the folders of ids that no cache in `cache_dir` has any more.
+fn remove_orphans(cache_dir: &Path, ours: &Path) {
+    // A folder is made after its id has been written, so the ids are read last.
+    let folders = Vec::from_iter(files_in(&cache_dir.join(FOLDER)));
+    let owned = Vec::from_iter(spill::cache_ids(cache_dir).map(|id| folder_of(cache_dir, id)));
+    for (_, folder) in folders.iter().filter(|(_, it)| it != ours && !owned.contains(it)) {
+        fs::remove_dir_all(folder).ok();
+    }
 }
 
 fn worth_keeping(manifests: Vec<Arc<Manifest>>) -> BTreeMap<String, Arc<Manifest>> {
@@ -78,4 +96,24 @@ fn update(folder: &Path, wanted: &BTreeMap<String, Arc<Manifest>>) -> io::Result
         fs::write(folder.join(name), manifest.to_bytes())?;
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::spill::SpillDir;
+    use super::*;
+
+    #[tokio::test]
+    async fn the_manifests_of_an_id_that_no_cache_has_are_deleted() {
+        let (dir, env) = (tempfile::tempdir().unwrap(), apiary_bucket::Env::system());
+        let ours = SpillDir::claim(dir.path(), &env).await.unwrap();
+        let theirs = SpillDir::claim(dir.path(), &env).await.unwrap().cache_id;
+        let folders = [ours.cache_id, theirs, !ours.cache_id].map(|id| folder_of(dir.path(), id));
+        for folder in &folders {
+            fs::create_dir_all(folder).unwrap();
+            fs::write(folder.join("t.0"), "entries").unwrap();
+        }
+        remove_orphans(dir.path(), &folders[0]);
+        assert_eq!(folders.map(|it| it.join("t.0").exists()), [true, true, false]);
+    }
 }

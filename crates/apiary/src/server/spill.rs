@@ -9,6 +9,7 @@ use apiary_bucket::{Env, Task};
 use apiary_swarm::Member;
 
 pub(super) const STALL_LIMIT: Duration = Duration::from_secs(5);
+const CACHES: &str = "data";
 const ID_FILE: &str = "id";
 
 /// An empty directory that is this process's own until it ends. Nodes may share a `--cache-dir`, so
@@ -61,7 +62,7 @@ fn first_free(root: &Path, new_id: u32) -> io::Result<SpillDir> {
                     fs::remove_dir_all(&path)?;
                 }
                 fs::create_dir(&path)?;
-                let cache_path = root.join("data").join(number.to_string());
+                let cache_path = root.join(CACHES).join(number.to_string());
                 let cache_id = keep_id(&cache_path, new_id);
                 return Ok(SpillDir { path, cache_path, cache_id, _lock: lock });
             }
@@ -71,11 +72,25 @@ fn first_free(root: &Path, new_id: u32) -> io::Result<SpillDir> {
     }
 }
 
+/// The ids of all the caches in `root`, whether or not a node is using them.
+pub(super) fn cache_ids(root: &Path) -> impl Iterator<Item = u32> {
+    fs::read_dir(root.join(CACHES))
+        .into_iter()
+        .flatten()
+        .flatten()
+        .filter_map(|it| read_id(&it.path()))
+}
+
+fn read_id(path: &Path) -> Option<u32> {
+    fs::read_to_string(path.join(ID_FILE)).ok()?.parse().ok()
+}
+
 /// The id of the cache at `path`, which becomes `new_id` if it has none that can be read.
 fn keep_id(path: &Path, new_id: u32) -> u32 {
-    let file = path.join(ID_FILE);
-    fs::read_to_string(&file).ok().and_then(|id| id.parse().ok()).unwrap_or_else(|| {
-        fs::create_dir_all(path).and_then(|()| fs::write(file, new_id.to_string())).ok();
+    read_id(path).unwrap_or_else(|| {
+        fs::create_dir_all(path)
+            .and_then(|()| fs::write(path.join(ID_FILE), new_id.to_string()))
+            .ok();
         new_id
     })
 }
