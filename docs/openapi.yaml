@@ -434,7 +434,7 @@ paths:
                         disk_free_bytes: {type: [integer, "null"]}
                         skips_upkeep: {type: boolean, description: Present if its node has `--no-upkeep`.}
                         started: {type: [string, "null"], format: date-time}
-                        last_heard: {type: [string, "null"], format: date-time}
+                        last_heard: {type: [string, "null"], format: date-time, description: "Null for a board that is up, among over 160 nodes."}
         default: {$ref: "#/components/responses/Error"}
 
   /v1/boards/{name}:

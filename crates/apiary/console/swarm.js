@@ -4,7 +4,7 @@ import * as api from "./api.js";
 import { byId, count, element, figure, heading, number, show, size, table } from "./dom.js";
 import { showForwarders } from "./forwarders.js";
 
-/** The bill and the list of boards each read every node's heartbeat. */
+/** The bill and the list of boards each take many requests. */
 const BILL_PAUSE_MS = 60_000;
 
 export const refreshEveryMs = 5000;

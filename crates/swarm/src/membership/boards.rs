@@ -9,9 +9,10 @@ use std::time::Duration;
 
 use apiary_bucket::{Bucket, Moment, Result, name_in};
 use chrono::{DateTime, TimeDelta, Utc};
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 
+use crate::membership::pace::is_small_swarm;
 use crate::{Build, Member, Node, NodeId, NodeState, Roster, keys};
 
 /// A board that has been down for this long is taken to be retired.
@@ -21,7 +22,8 @@ const DESCRIBE_EVERY: Duration = Duration::from_secs(6 * 60 * 60);
 const RETRY: Duration = Duration::from_secs(30);
 /// A listing finds only the boards that the roster has forgotten, so a recent one will do.
 const LISTING_KEPT_FOR: Duration = Duration::from_secs(10 * 60);
-const CONCURRENT_READS: usize = 32;
+/// The replies are small, and a thousand boards then take about a second on a distant store.
+const CONCURRENT_READS: usize = 192;
 
 /// What a node says of its machine.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -130,7 +132,7 @@ impl KnownBoards {
             Vec::from_iter(nodes.iter().copied().filter(|it| !self.hints.contains_key(it)));
         let read = |node| async move { bucket.get_hint::<Board>(&key(node)).await };
         let hints: Vec<_> =
-            stream::iter(unread).map(read).buffered(CONCURRENT_READS).try_collect().await?;
+            stream::iter(unread).map(read).buffer_unordered(CONCURRENT_READS).try_collect().await?;
         self.hints.extend(hints.into_iter().flatten().map(|hint| (hint.node, hint)));
         // A build that has described no board is an earlier release, or the command that upgraded from it.
         let describes = BTreeSet::from_iter(self.hints.values().map(|hint| hint.build));
@@ -204,16 +206,37 @@ impl Member {
 
     /// As [`Member::boards`], with each one's latest heartbeat. That takes a few GETs a board.
     pub async fn boards_as_last_heard(&self) -> Result<Vec<Board>> {
-        let (boards, _) =
+        self.boards_with_heartbeats(|_| true).await
+    }
+
+    /// The same in a second or two. In a large swarm, the boards that are up have no [`Board::last_heard`].
+    pub async fn boards_at_a_glance(&self) -> Result<Vec<Board>> {
+        self.boards_with_heartbeats(is_small_swarm).await
+    }
+
+    /// `hears_the_living` is told how many of those there are.
+    async fn boards_with_heartbeats(
+        &self,
+        hears_the_living: fn(usize) -> bool,
+    ) -> Result<Vec<Board>> {
+        let (mut boards, _) =
             current(self.all_boards(Duration::ZERO).await?, self.bucket().store_time());
-        let hear = |mut board: Board| async move {
-            if self.cached_roster().node(board.node).is_some() {
-                board.last_heard =
-                    board.last_heard.max(self.fencer().last_heard(board.node).await?);
+        let roster = self.cached_roster();
+        let hears_the_living = hears_the_living(roster.alive().count());
+        let mut to_hear = Vec::new();
+        for (place, board) in boards.iter_mut().enumerate() {
+            if board.state == NodeState::Alive && !hears_the_living {
+                board.last_heard = None;
+            } else if roster.node(board.node).is_some() {
+                to_hear.push((place, board.node));
             }
-            Ok(board)
-        };
-        stream::iter(boards).map(hear).buffered(CONCURRENT_READS).try_collect().await
+        }
+        let hear = |(place, node)| self.fencer().last_heard(node).map_ok(move |at| (place, at));
+        let mut heard = stream::iter(to_hear).map(hear).buffer_unordered(CONCURRENT_READS);
+        while let Some((place, at)) = heard.try_next().await? {
+            boards[place].last_heard = boards[place].last_heard.max(at);
+        }
+        Ok(boards)
     }
 
     /// Takes the boards called `name` that are down off the list, and says whether there were any.

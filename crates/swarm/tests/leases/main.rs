@@ -3,6 +3,7 @@
 #![allow(clippy::unwrap_used, reason = "helpers of tests")]
 
 mod bill;
+mod boards;
 mod floors;
 mod races;
 mod roster;

@@ -151,7 +151,7 @@ async fn nodes(Serving(node): Serving) -> Result<Json<Value>, ApiError> {
 }
 
 async fn boards(Serving(node): Serving) -> Result<Json<Value>, ApiError> {
-    Ok(Json(json!({ "boards": node.member.boards_as_last_heard().await? })))
+    Ok(Json(json!({ "boards": node.member.boards_at_a_glance().await? })))
 }
 
 async fn forget_board(
