@@ -14,6 +14,8 @@ pub(crate) const KEY_FORGOTTEN: &str = "may have forgotten its key";
 pub(crate) const BROKE_OFF: &str = "the body broke off";
 /// The time for lines that have none.
 pub(crate) const ARRIVED_HEADER: &str = "Apiary-Arrived";
+/// The body begins with a line that [says which batches it has](apiary_forward::Manifest).
+pub(crate) const GATHERED_HEADER: &str = "Apiary-Gathered";
 /// How many lines were bad.
 pub(crate) const REJECTED_HEADER: &str = "Apiary-Rejected-Lines";
 

@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 
 /// What a line takes beside its text: its place and time in memory, or its timestamp in a request.
 const BYTES_BESIDE_A_LINE: usize = 24;
-/// For its key, and to keep plans short: one is saved for each such batch, and names all in the segment.
+/// For its key, and to keep plans short: one is saved for each batch that goes by itself, and names all in the segment.
 const BYTES_BESIDE_A_WHOLE: usize = 8 << 10;
 
 /// One request of a sender.
@@ -51,6 +51,9 @@ pub enum Body {
         /// Whether it has lines without a timestamp.
         needs_time: bool,
     },
+    /// The same, but it can be one of several in a request's [`Manifest`](crate::Manifest).
+    #[expect(missing_docs)]
+    Member { bytes: Bytes, key: Option<String>, needs_time: bool },
 }
 
 /// The lines of one table, with their times apart.
@@ -106,10 +109,21 @@ impl Batch {
             Body::Points(tables) => tables.iter().map(|it| it.text.len()).sum(),
             Body::Rows { header, rows } => header.len() + rows.len(),
             Body::Whole { bytes, .. } => bytes.len() + BYTES_BESIDE_A_WHOLE,
+            Body::Member { bytes, key, .. } => {
+                bytes.len() + 3 * key.as_ref().map_or(0, String::len)
+            }
         };
         let query_bytes: usize = self.target.query.iter().map(|it| it.0.len() + it.1.len()).sum();
         let label_bytes = 512 + 128 * self.tables.len() + query_bytes;
         label_bytes + text_bytes + BYTES_BESIDE_A_LINE * self.points()
+    }
+
+    /// Its sender's idempotency key.
+    pub(crate) fn key(&self) -> Option<&str> {
+        match &self.body {
+            Body::Whole { key, .. } | Body::Member { key, .. } => key.as_deref(),
+            Body::Points(_) | Body::Rows { .. } => None,
+        }
     }
 
     /// Whether the two can share a request, for a table that they both have.
@@ -118,6 +132,7 @@ impl Batch {
             && match (&self.body, &other.body) {
                 (Body::Points(_), Body::Points(_)) => true,
                 (Body::Rows { header, .. }, Body::Rows { header: theirs, .. }) => header == theirs,
+                (Body::Member { .. }, Body::Member { .. }) => self.tables == other.tables,
                 _ => false,
             }
     }

@@ -1,23 +1,21 @@
 //! Takes the spool's batches to the swarm, once each, and in order for each table.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, ErrorKind};
 
 use serde_json::json;
 
 use crate::clock::SECOND_NANOS;
 use crate::plan::{Parcel, Plan};
+use crate::senders_keys::SendersKeys;
 use crate::spool::{Record, plan_file};
-use crate::{Spool, Target};
+use crate::{Manifest, Spool, Target};
 
 const PARCELS_AT_ONCE: usize = 16;
 /// A table whose batches are refused so often in one segment waits for the next pass, and the others go on.
 const MOST_REFUSALS: usize = 32;
 /// A segment that cannot be read may be for any table, so all wait for it. After this long they go on without it.
 const UNREADABLE_PATIENCE_NANOS: i64 = 300 * SECOND_NANOS;
-const SENDERS_KEYS: &str = "keys";
-/// They are written again with each new one.
-const MOST_SENDERS_KEYS: usize = 256;
 
 const UNTIMED: &str =
     "these lines have no time, and the board restarted before any node had told it the date";
@@ -44,6 +42,8 @@ pub struct Request {
     pub(crate) is_senders_key: bool,
     /// Not compressed.
     pub body: Vec<u8>,
+    /// The batches in it, unless it is one as its sender sent it.
+    pub manifest: Option<Manifest>,
     /// The time of its lines that have none.
     pub arrived_nanos: Option<i64>,
     /// No attempt with this key was made before this time of the store's.
@@ -75,15 +75,13 @@ pub struct Drain<'a> {
     waiting: BTreeMap<String, BTreeSet<String>>,
     /// When each segment that has never been read was first tried, by the store's clock.
     unreadable: BTreeMap<String, i64>,
-    /// Hashes of the latest keys that senders chose, and when each was first sent. A sender that
-    /// missed its answer has queued its batch twice, and an outage may part the two.
-    senders_keys: VecDeque<([u8; 8], i64)>,
+    senders_keys: SendersKeys,
 }
 
 impl<'a> Drain<'a> {
     /// Carries on where the last one stopped.
     pub fn new(spool: &'a Spool) -> Drain<'a> {
-        let senders_keys = spool.note_or_default(SENDERS_KEYS);
+        let senders_keys = SendersKeys::read(spool);
         Drain { spool, waiting: BTreeMap::new(), unreadable: BTreeMap::new(), senders_keys }
     }
 
@@ -139,7 +137,8 @@ impl<'a> Drain<'a> {
             let (mut places, mut requests) = (Vec::new(), Vec::new());
             // Not when the plan is made, since it is saved for each wave and could then have thousands of parcels.
             for at in next_wave(&plan.parcels, held).into_iter().rev() {
-                if let Some(parts) = plan.parcels[at].cut_at_correction(records) {
+                let is_retry = |it: &Record| self.senders_keys.recall(segment, it).is_some();
+                if let Some(parts) = plan.parcels[at].cut_short(records, is_retry) {
                     plan.parcels.splice(at..=at, parts);
                     is_saved = false;
                 }
@@ -149,7 +148,6 @@ impl<'a> Drain<'a> {
                 break;
             }
             let mut successors = BTreeMap::from_iter(wave.iter().map(|&at| (at, Vec::new())));
-            let mut has_new_key = false;
             for at in wave {
                 let parcel = &mut plan.parcels[at];
                 let request = parcel.request(segment, records, plan.booted_nanos);
@@ -157,16 +155,21 @@ impl<'a> Drain<'a> {
                     continue;
                 };
                 if !request.is_in_doubt {
-                    request.first_sent_nanos = now_nanos;
-                    has_new_key |= request.is_senders_key && self.recall(&mut request);
+                    let earlier = parcel
+                        .members(records)
+                        .filter_map(|it| self.senders_keys.recall(segment, it))
+                        .min();
+                    request.first_sent_nanos = earlier.unwrap_or(now_nanos);
+                    request.is_in_doubt = earlier.is_some();
+                    for record in parcel.members(records) {
+                        self.senders_keys.remember(segment, record, now_nanos);
+                    }
                     (parcel.first_sent_nanos, is_saved) = (Some(request.first_sent_nanos), false);
                 }
                 places.push(at);
                 requests.push(request);
             }
-            if has_new_key {
-                self.spool.save_note(SENDERS_KEYS, &self.senders_keys)?;
-            }
+            self.senders_keys.save(self.spool)?;
             if !is_saved {
                 self.spool.save_note(&plan_file(segment), &plan)?;
             }
@@ -184,7 +187,8 @@ impl<'a> Drain<'a> {
                 match (outcome, parcel.halves(records)) {
                     // An earlier attempt may have been refused just before a crash.
                     (Outcome::Committed, _) if request.is_in_doubt => {
-                        self.spool.take_back(&parcel.name(segment))?;
+                        self.spool
+                            .take_back(parcel.pieces(records).iter().map(|it| it.name(segment)))?;
                     }
                     (Outcome::Committed, _) => {}
                     // Only this parcel has had the key. It was committed, and a batch of it has been damaged since.
@@ -198,9 +202,18 @@ impl<'a> Drain<'a> {
                         Outcome::Refused(why) | Outcome::Hopeless(why) | Outcome::KeyTaken(why),
                         _,
                     ) => {
-                        let name = parcel.name(segment);
+                        let set_aside = |piece: &Parcel| {
+                            let request = piece.request(segment, records, plan.booted_nanos);
+                            match request.filter(|it| !it.0.body.is_empty()) {
+                                Some((it, _)) => {
+                                    self.set_aside(&piece.name(segment), &it, &it.body, &why)
+                                }
+                                None => Ok(()),
+                            }
+                        };
+                        drop(request);
                         // The card may be full, and only the other tables can make room.
-                        if let Err(error) = self.set_aside(&name, &request, &request.body, &why) {
+                        if let Err(error) = parcel.pieces(records).iter().try_for_each(set_aside) {
                             all_set_aside = Err(error);
                             held.extend(parcel.tables.iter().cloned());
                             successors.remove(&at);
@@ -235,7 +248,7 @@ impl<'a> Drain<'a> {
         let booted_nanos =
             records.first().and_then(|it| self.spool.booted_nanos(it.arrival.reading.boot));
         let mut plan = Plan::new(records, booted_nanos);
-        for parcel in &plan.parcels {
+        for parcel in plan.parcels.iter().flat_map(|it| it.pieces(records)) {
             let (request, withheld) =
                 parcel.request(segment, records, booted_nanos).expect("it has a batch");
             for (ending, body, reason) in [
@@ -250,19 +263,6 @@ impl<'a> Drain<'a> {
         }
         plan.parcels.retain(|_| !is_lost);
         Ok(plan)
-    }
-
-    /// Puts `request` in doubt if it has been sent before, as another batch. Returns whether it is new.
-    fn recall(&mut self, request: &mut Request) -> bool {
-        let name = json!([request.target.path, request.key]).to_string();
-        let hash = *blake3::hash(name.as_bytes()).as_bytes().first_chunk().expect("it is longer");
-        if let Some(&(_, nanos)) = self.senders_keys.iter().find(|it| it.0 == hash) {
-            (request.first_sent_nanos, request.is_in_doubt) = (nanos, true);
-            return false;
-        }
-        self.senders_keys.drain(..self.senders_keys.len().saturating_sub(MOST_SENDERS_KEYS - 1));
-        self.senders_keys.push_back((hash, request.first_sent_nanos));
-        true
     }
 
     fn set_aside(&self, name: &str, request: &Request, body: &[u8], why: &str) -> io::Result<()> {

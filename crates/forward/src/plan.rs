@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::corrections::Gathered;
 use crate::spool::Record;
-use crate::{Body, Points, Request, Time};
+use crate::{Body, Manifest, Member, Points, Request, Time};
 
 /// What is still to be sent of a segment.
 #[derive(Serialize, Deserialize)]
@@ -21,7 +21,7 @@ pub(crate) struct Plan {
 /// What the batches between two places of a segment have for some tables.
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Parcel {
-    /// One, unless it is a batch that goes whole.
+    /// One, unless its batches go as they came.
     pub(crate) tables: Vec<String>,
     first: usize,
     last: usize,
@@ -44,10 +44,11 @@ impl Plan {
         let mut latest = BTreeMap::<&str, (usize, &Record)>::new();
         for record in records {
             let Record { place, batch, .. } = record;
-            let is_whole = matches!(batch.body, Body::Whole { .. });
+            let is_whole = matches!(batch.body, Body::Whole { .. } | Body::Member { .. });
             for tables in batch.tables.chunks(if is_whole { usize::MAX } else { 1 }) {
+                let is_latest = |at| tables.iter().all(|it| latest[&**it].0 == at);
                 match latest.get(&*tables[0]) {
-                    Some(&(at, earlier)) if batch.goes_with(&earlier.batch) => {
+                    Some(&(at, earlier)) if batch.goes_with(&earlier.batch) && is_latest(at) => {
                         parcels[at].last = *place;
                     }
                     _ => {
@@ -68,7 +69,7 @@ impl Parcel {
         format!("{segment}-{}-{}-{}", self.first, self.last, self.tables[0])
     }
 
-    fn members<'a>(&self, records: &'a [Record]) -> impl Iterator<Item = &'a Record> {
+    pub(crate) fn members<'a>(&self, records: &'a [Record]) -> impl Iterator<Item = &'a Record> {
         let from = &records[records.partition_point(|it| it.place < self.first)..];
         let between = from.iter().take_while(|it| it.place <= self.last);
         between.filter(|it| it.batch.tables.contains(&self.tables[0]))
@@ -88,14 +89,29 @@ impl Parcel {
         self.cut(records, self.members(records).count() / 2)
     }
 
-    /// The batches before the first that corrects one of them, and the rest. One that has been sent stays as it is.
-    pub(crate) fn cut_at_correction(&self, records: &[Record]) -> Option<[Parcel; 2]> {
+    /// The form in which it is set aside. Batches that go as they came are each kept with their own key.
+    pub(crate) fn pieces(&self, records: &[Record]) -> Vec<Parcel> {
+        if !self.members(records).any(|it| matches!(it.batch.body, Body::Member { .. })) {
+            return vec![self.clone()];
+        }
+        let alone = |it: &Record| Parcel { first: it.place, last: it.place, ..self.clone() };
+        self.members(records).map(alone).collect()
+    }
+
+    /// The batches before the first that corrects one of them, and the rest. Retries, which may prove to be too late,
+    /// are parted from other batches too. One that has been sent stays as it is.
+    pub(crate) fn cut_short(
+        &self,
+        records: &[Record],
+        is_retry: impl Fn(&Record) -> bool,
+    ) -> Option<[Parcel; 2]> {
         if self.first_sent_nanos.is_some() || self.first == self.last {
             return None;
         }
-        let mut gathered = Gathered::default();
-        let count = self.members(records).position(|it| !gathered.admit(self.points_in(it)))?;
-        self.cut(records, count)
+        let (mut gathered, are_retries) =
+            (Gathered::default(), is_retry(self.members(records).next()?));
+        let is_apart = |it| is_retry(it) != are_retries || !gathered.admit(self.points_in(it));
+        self.cut(records, self.members(records).position(is_apart)?)
     }
 
     fn cut(&self, records: &[Record], count: usize) -> Option<[Parcel; 2]> {
@@ -125,54 +141,77 @@ impl Parcel {
                     .map(|it| it.batch.weight_bytes() / it.batch.tables.len())
                     .sum(),
             ),
+            manifest: None,
             arrived_nanos: None,
             first_sent_nanos: self.first_sent_nanos.unwrap_or_default(),
             is_in_doubt: self.first_sent_nanos.is_some(),
         };
+        let (mut manifest, is_alone) = (Manifest::default(), self.first == self.last);
+        let mut has_points = false;
         for record in self.members(records) {
             let body = &mut request.body;
             match &record.batch.body {
                 Body::Points(_) => {
-                    for points in self.points_in(record) {
-                        write_points(points, record, booted_nanos, body, &mut withheld);
+                    has_points = true;
+                    // Those with their own times come first, since they are the same if the batch is sent again.
+                    for is_new in [false, true] {
+                        let start = body.len();
+                        let lines = self.points_in(record).flat_map(Points::iter);
+                        write_points((lines, is_new), record, booted_nanos, body, &mut withheld);
+                        manifest.push(Member {
+                            bytes: body.len() - start,
+                            is_new,
+                            ..Member::default()
+                        });
                     }
                 }
                 Body::Rows { header, rows } => {
                     if body.is_empty() && !header.is_empty() {
                         body.extend_from_slice(header);
+                        manifest.header_bytes = header.len();
                         // Should the line be a title, the real headers must not be taken for rows.
                         let no_title = ("skip".to_owned(), "0".to_owned());
-                        request.target.query.extend((self.first < self.last).then_some(no_title));
+                        request.target.query.extend((!is_alone).then_some(no_title));
                     }
+                    let start = body.len();
                     body.extend_from_slice(rows);
                     body.extend(body.last().is_some_and(|&it| it != b'\n').then_some(b'\n'));
+                    manifest.push(Member { bytes: body.len() - start, ..Member::default() });
                 }
-                Body::Whole { bytes, key, needs_time } => {
-                    request.arrived_nanos =
-                        record.arrival.time(booted_nanos).filter(|_| *needs_time);
-                    match *needs_time && request.arrived_nanos.is_none() {
-                        true => withheld.untimed.extend_from_slice(bytes),
-                        false => body.extend_from_slice(bytes),
+                Body::Whole { bytes, key, needs_time }
+                | Body::Member { bytes, key, needs_time } => {
+                    let arrived_nanos = record.arrival.time(booted_nanos).filter(|_| *needs_time);
+                    if *needs_time && arrived_nanos.is_none() {
+                        withheld.untimed.extend_from_slice(bytes);
+                    } else {
+                        body.extend_from_slice(bytes);
+                        let (bytes, key) = (bytes.len(), key.clone());
+                        manifest.push(Member { bytes, key, arrived_nanos, is_new: false });
                     }
-                    if let Some(key) = key {
+                    request.arrived_nanos = arrived_nanos.filter(|_| is_alone);
+                    if let Some(key) = key.as_ref().filter(|_| is_alone) {
                         (request.key, request.is_senders_key) = (key.clone(), true);
                     }
                 }
             }
         }
+        // A node knows lines again by their text, which the parcel's own key would hide.
+        request.manifest = (!is_alone || has_points).then_some(manifest);
         Some((request, withheld))
     }
 }
 
-fn write_points(
-    points: &Points,
+/// Writes those of a batch's `lines` that get their times here if `are_new`, and else the others.
+fn write_points<'a>(
+    (lines, are_new): (impl Iterator<Item = (&'a [u8], Time)>, bool),
     Record { arrival, batch, .. }: &Record,
     booted_nanos: Option<i64>,
     body: &mut Vec<u8>,
     withheld: &mut Withheld,
 ) {
     let arrived = arrival.time(booted_nanos);
-    for (nth, (text, time)) in (0..).zip(points.iter()) {
+    let lines = (0..).zip(lines).filter(|(_, it)| matches!(it.1, Time::OfArrival) == are_new);
+    for (count, (nth, (text, time))) in lines.enumerate() {
         let (out, nanos) = match (time, arrived) {
             (Time::Given(nanos), _)
                 if batch.is_local
@@ -185,7 +224,7 @@ fn write_points(
             (Time::Given(nanos), _) => (&mut *body, Some(nanos)),
             (Time::OfArrival, Some(nanos)) => (&mut *body, Some(nanos + nth)),
             (Time::OfArrival, None) => {
-                if nth == 0 || withheld.untimed.is_empty() {
+                if count == 0 {
                     let uptime = arrival.reading.uptime_nanos;
                     withheld.untimed.extend(format!("# {uptime} ns after the boot\n").bytes());
                 }

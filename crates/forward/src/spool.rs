@@ -423,10 +423,12 @@ impl Spool {
         Ok(())
     }
 
-    /// Deletes what was set aside under this name, if anything was.
-    pub(crate) fn take_back(&self, name: &str) -> io::Result<()> {
-        self.disk.remove(&format!("{SET_ASIDE}/{name}{REASON}"))?;
-        self.disk.remove(&format!("{SET_ASIDE}/{name}.body"))?;
+    /// Deletes what was set aside under these names, if anything was.
+    pub(crate) fn take_back(&self, names: impl Iterator<Item = String>) -> io::Result<()> {
+        for name in names {
+            self.disk.remove(&format!("{SET_ASIDE}/{name}{REASON}"))?;
+            self.disk.remove(&format!("{SET_ASIDE}/{name}.body"))?;
+        }
         self.disk.sync(SET_ASIDE)
     }
 

@@ -60,6 +60,9 @@ pub enum Error {
     /// A write that [keeps stored values](crate::Append::keep_stored_values) would change one in the row with this key.
     #[error("this token may add values but not replace them, and another is stored for {0}")]
     WouldReplace(String),
+    /// [Gathered](crate::Append::consists_of) batches would not come to the same as one after another.
+    #[error("these batches cannot be written together; send them apart")]
+    NotTogether,
     /// A time names no one version of a table.
     #[error(
         "the store's clock was wrong around version {version} of table {table}, so that time names no one version; find yours with DESCRIBE HISTORY, and give its number"
@@ -199,6 +202,7 @@ impl Error {
             | Error::Expired(_)
             | Error::MayHaveExpired(_)
             | Error::KeyReused
+            | Error::NotTogether
             | Error::RefusedBefore
             | Error::Cancelled
             | Error::Recovery(_) => ErrorKind::Conflict,

@@ -197,7 +197,6 @@ class Queue(unittest.TestCase):
         self.assertEqual(send(lines, "busy n=9i 1000\nbusy n=3i 2000", long_ago), 204)
         self.assertEqual(sql("SELECT n FROM busy WHERE n > 0 ORDER BY n"), [(1,), (2,), (3,)])
 
-    @unittest.expectedFailure
     def test_lines_that_are_sent_again_through_a_forwarder_undo_no_correction(self) -> None:
         shed = Forwarder(self)
         for value in 50, 5, 50:
@@ -205,7 +204,73 @@ class Queue(unittest.TestCase):
             shed.drain()
         self.assertEqual(sql("SELECT mm FROM again"), [(5,)])
 
-    @unittest.expectedFailure
+        shed.link.state = "down"
+        for text in "mm=50i 1782907200000000000", "mm=7i 1", "mm=1i 2\nagain mm=0i", "mm=2i 2", "mm=1i 2\nagain mm=0i":
+            shed.queue("/api/v2/write", f"again {text}")
+        shed.drain()
+        self.assertEqual(sql("SELECT mm FROM again ORDER BY mm"), [(0,), (0,), (2,), (5,), (7,)])
+        unapplied = sql("SELECT DISTINCT line FROM apiary_rejected_lines WHERE line ~ '^again' ORDER BY line")
+        self.assertEqual(unapplied, [("again mm=1i 2",), ("again mm=50i 1782907200000000000",)])
+        sql("DELETE FROM apiary_rejected_lines WHERE line ~ '^again'")
+        sql("DELETE FROM again")
+        shed.queue("/api/v2/write", "again mm=7i 1")
+        shed.drain()
+        self.assertEqual((sql("SELECT mm FROM again"), shed.set_aside()), ([(7,)], {}))
+
+    def test_batches_that_come_again_and_again_are_still_gathered(self) -> None:
+        shed = Forwarder(self)
+        for turn in range(2):
+            shed.link.state, shed.link.writes = "down", 0
+            for n in range(100):
+                shed.queue("/api/v2/write", f"polled,s={n % 20} n=1i {n // 40 + turn}")
+            shed.drain()
+            self.assertEqual(shed.link.writes, 1)
+        self.assertEqual(sql("SELECT count(*), sum(n) FROM polled"), [(80, 80)])
+
+    def test_batches_with_keys_share_a_commit_and_keep_their_keys(self) -> None:
+        sql("CREATE TABLE kr (n INT, s VARCHAR)")
+        sql("CREATE TABLE kl (time TIMESTAMP, n INT)")
+        shed = Forwarder(self, "down")
+
+        def batches(n: int) -> list[tuple[str, str, dict[str, str]]]:
+            key = {"Idempotency-Key": str(n)}
+            rows = f's;n\n"a";{n}\nb;0' if n % 2 else f"n\n{n}\n0\n"
+            return [("/v1/tables/kr/rows", rows, CSV | key), ("/api/v2/write", f"kl n={n}i\nkl n=0i {n}", key)]
+
+        def to_node(n: int) -> list[tuple[int, bytes]]:
+            return [call(URLS[0] + path, body.encode(), headers=headers) for path, body, headers in batches(n)]
+
+        to_node(70)
+        for n in [*range(200), 150]:
+            for batch in batches(n):
+                shed.queue(*batch)
+        shed.link.state = "deaf"
+        eventually(lambda: shed.link.writes >= 3)
+        shed.restart()
+        shed.drain()
+        (_, rows), (status, _) = to_node(9)
+        self.assertEqual((json.loads(rows)["rows"], status), (2, 204))
+        for table in "kr", "kl":
+            self.assertEqual(sql(f"SELECT count(*), sum(n) FROM {table}"), [(400, 19900)])
+            self.assertEqual(sql(f"SELECT count(*) FROM {table}$history WHERE operation = 'WRITE'"), [(2,)])
+        self.assertEqual(sql("SELECT count(DISTINCT time) FROM kl WHERE n > 0"), [(199,)])
+
+        shed.link.state = "down"
+        for key, n in ("new", 1000), ("9", 2000), ("newer", 3000), ("new", 4000):
+            shed.queue("/v1/tables/kr/rows", f"n\n{n}", CSV | {"Idempotency-Key": key})
+        shed.drain()
+        self.assertEqual(sql("SELECT n FROM kr WHERE n >= 1000 ORDER BY n"), [(1000,), (3000,)])
+        self.assertEqual(sorted(shed.set_aside()), ["n\n2000", "n\n4000"])
+
+    def test_a_node_refuses_a_manifest_that_does_not_fit_its_body(self) -> None:
+        sql("CREATE TABLE manifest (time TIMESTAMP, n INT)")
+        headers = CSV | {"Apiary-Gathered": "true", "Idempotency-Key": "k"}
+        for batches in [], [{"bytes": 3}], [{"bytes": 2**64 - 1}] * 2, [{"bytes": 4, "key": ""}], [{"bytes": 0}] * 20_000:
+            for path in "/v1/tables/manifest/rows", "/api/v2/write":
+                body = json.dumps({"batches": batches}) + "\nn\n1\n"
+                self.assertEqual(call(URLS[0] + path, body.encode(), headers=headers)[0], 400)
+        self.assertEqual(sql("SELECT count(*) FROM manifest"), [(0,)])
+
     def test_raising_key_retention_doubles_no_rows_that_are_in_doubt(self) -> None:
         sql("CREATE TABLE raised (n INT) WITH (key_retention = '1 second')")
         shed = Forwarder(self, "deaf")
@@ -219,6 +284,7 @@ class Queue(unittest.TestCase):
         sql("ALTER TABLE raised SET (key_retention = '1 day')")
         shed.drain()
         self.assertEqual(sql("SELECT count(*) FROM raised WHERE n = 1"), [(1,)])
+        self.assertIn("may have forgotten", shed.set_aside()["n\n1\n"])
 
 
 def forwarders() -> list[dict]:
@@ -251,7 +317,6 @@ class Tokens(unittest.TestCase):
         answer = call(f"{URLS[0]}/v1/sql", b'{"sql": "SELECT n FROM t"}', headers=shed.headers)[1]
         self.assertEqual((json.loads(answer), shed.set_aside()), ([{"n": 1}], {}))
 
-    @unittest.expectedFailure
     def test_with_a_token_that_only_adds_no_queued_row_is_replaced_under_its_key(self) -> None:
         admin = {"Authorization": f"Bearer {token('create', 'owner', '--scope', 'admin')}"}
         adder = token("create", "adder", "--scope", "write")
@@ -266,3 +331,35 @@ class Tokens(unittest.TestCase):
             shed.queue("/v1/tables/keyed/rows", f"k,n\n0,{n}", CSV)
         shed.drain()
         self.assertEqual(json.loads(ask("SELECT n FROM keyed")[1]), [{"n": 1}])
+        self.assertEqual(list(shed.set_aside()), ["k,n\n0,2\n"])
+
+        ask("CREATE TABLE typed (time TIMESTAMP, s INT, n INT) WITH (time_column = 'time', series = 's')")
+        shed.link.state = "down"
+        for text in "s=1 n=1i 1", "s=2 n=1i 1", "s=01 n=2i 1", "s=3 n=1i 1":
+            shed.queue("/api/v2/write", f"typed,{text}")
+        shed.drain()
+        self.assertEqual(json.loads(ask("SELECT count(*) AS c, max(n) AS n FROM typed")[1]), [{"c": 3, "n": 1}])
+        self.assertEqual(json.loads(ask("SELECT line FROM apiary_rejected_lines")[1]), [{"line": "typed,s=01 n=2i 1"}])
+
+        ask("CREATE TABLE latest (time TIMESTAMP, s VARCHAR PRIMARY KEY, n INT)")
+        shed.link.state = "down"
+        for n in 1, 2:
+            shed.queue("/api/v2/write", f"latest,s=a n={n}i")
+        shed.drain()
+        self.assertEqual(json.loads(ask("SELECT n FROM latest")[1]), [{"n": 1}])
+
+        # So far apart that they are not in memory together.
+        shed.link.state = "down"
+        ask("CREATE TABLE apart (k BIGINT PRIMARY KEY, n BIGINT, a BIGINT, b BIGINT)")
+        for rows in "0,1", "\n".join(f"{k},1" for k in range(1, 150_000)), "0,2":
+            shed.queue("/v1/tables/apart/rows", f"k,n\n{rows}", CSV)
+        shed.drain()
+        self.assertEqual(json.loads(ask("SELECT count(*) AS c, max(n) AS n FROM apart")[1]), [{"c": 150_000, "n": 1}])
+
+        # Within one batch the last value wins, and that costs no request.
+        shed.link.state, shed.link.writes = "down", 0
+        for k in range(1, 50):
+            shed.queue("/v1/tables/keyed/rows", f"k,n\n{k},7\n{k},1", CSV)
+        shed.drain()
+        self.assertEqual(json.loads(ask("SELECT count(*) AS c, max(n) AS n FROM keyed")[1]), [{"c": 50, "n": 1}])
+        self.assertEqual(shed.link.writes, 1)

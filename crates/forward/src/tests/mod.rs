@@ -129,6 +129,84 @@ fn a_backlog_goes_in_one_request_for_each_table_and_a_bad_batch_costs_only_itsel
 }
 
 #[test]
+fn batches_with_keys_share_a_request_and_a_bad_one_costs_only_itself() {
+    let mut shed = Shed::new(0);
+    let (spool, good) = (shed.start(), numbers(1_000));
+    add(&spool, good.iter().flat_map(|it| [keyed("a", it), keyed("a", it)]));
+    shed.pass(&spool);
+    assert_eq!((shed.nodes.requests, shed.table("a")), (1, good.iter().map(|it| &**it).collect()));
+
+    add(&spool, good[..200].iter().map(|it| keyed("b", if it == "0070" { "bad" } else { it })));
+    shed.pass(&spool);
+    assert!(shed.nodes.requests <= 1 + 17 && spool.is_empty());
+    assert_eq!(shed.table("b"), [&good[..70], &good[71..200]].concat());
+    assert_eq!(shed.set_aside(".body"), ["bad".to_owned()].into());
+}
+
+#[test]
+fn a_retry_that_comes_too_late_takes_no_other_batch_with_it() {
+    let mut shed = Shed::new(0);
+    let spool = shed.start();
+    add(&spool, ["1", "2"].map(|it| keyed("a", it)));
+    shed.pass(&spool);
+    add(&spool, ["3", "2", "4", "5"].map(|it| keyed("a", it)));
+    shed.wait(3 * DAY_NANOS);
+    shed.pass(&spool);
+    assert_eq!(shed.table("a"), ["1", "2", "3", "4", "5"]);
+    assert_eq!(shed.set_aside(".body"), ["2".to_owned()].into());
+}
+
+#[test]
+fn a_retry_is_known_after_four_thousand_other_keys_and_restarts() {
+    let (mut shed, all) = (Shed::new(0), numbers(9_000));
+    for batches in all.chunks(100) {
+        let spool = shed.start();
+        add(&spool, batches.iter().map(|it| keyed("a", it)));
+        shed.pass(&spool);
+    }
+    let spool = shed.start();
+    add(&spool, all[5_000..5_100].iter().map(|it| keyed("a", it)));
+    shed.wait(3 * DAY_NANOS);
+    shed.pass(&spool);
+    assert_eq!((shed.table("a").len(), shed.nodes.requests), (9_000, 91));
+    assert_eq!(
+        shed.board.0.lock().names("").iter().filter(|it| it.starts_with("keys")).count(),
+        17
+    );
+}
+
+#[test]
+fn batches_with_keys_that_were_in_doubt_for_too_long_are_set_aside_each_with_its_own() {
+    let mut shed = Shed::new(0);
+    let spool = shed.start();
+    add(&spool, ["one", "two"].map(|it| keyed("a", it)));
+    shed.nodes.loses_replies = true;
+    shed.pass(&spool);
+    shed.nodes.loses_replies = false;
+    shed.wait(3 * DAY_NANOS);
+    shed.pass(&spool);
+    assert_eq!(shed.set_aside(".body"), ["one", "two"].map(String::from).into());
+    assert!(shed.set_aside(".json").iter().any(|it| it.contains(r#""key": "two""#)));
+}
+
+#[test]
+fn a_power_cut_at_any_step_of_gathered_batches_with_keys_loses_and_doubles_nothing() {
+    for step in 0..200 {
+        let mut shed = Shed::new(step as u64);
+        let spool = shed.start();
+        add(&spool, ["1", "2", "1", "bad", "3", "2", "4"].map(|it| keyed("a", it)));
+        let steps = shed.board.0.lock().steps;
+        shed.board.0.lock().deaths = vec![steps + step];
+        let _ = Drain::new(&spool).pass(&mut shed.nodes, true);
+        shed.board.0.lock().deaths.clear();
+        shed.board.0.lock().cut_power();
+        shed.pass(&shed.start());
+        assert_eq!(shed.table("a"), ["1", "2", "3", "4"], "{step}");
+        assert_eq!(shed.set_aside(".body"), ["bad".to_owned()].into(), "{step}");
+    }
+}
+
+#[test]
 fn a_table_that_is_stuck_or_refuses_everything_holds_up_no_other() {
     let mut shed = Shed::new(0);
     shed.nodes.stuck_table = Some("a");

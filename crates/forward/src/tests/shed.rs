@@ -48,9 +48,23 @@ impl Nodes {
                 Outcome::Refused("a bad row".into())
             }
             None => {
+                let (mut rest, mut new, mut keys) = (text, Vec::new(), self.keys.clone());
+                for batch in request.manifest.iter().flat_map(|it| &it.batches) {
+                    let body;
+                    (body, rest) = rest.split_at(batch.bytes);
+                    let key = batch.key.clone().map(|it| (table.clone(), it));
+                    match key.and_then(|it| keys.insert(it, (body.into(), now))) {
+                        None => new.extend(body.lines()),
+                        Some((earlier, _)) if earlier == body.as_bytes() => {}
+                        Some(_) => return Outcome::Refused("not together".into()),
+                    }
+                }
+                assert!(request.manifest.is_none() || rest.is_empty());
+                self.keys = keys;
                 self.keys.insert(key, (request.body.clone(), now));
                 self.writes.push(text.to_owned());
-                self.tables.entry(table).or_default().extend(text.lines().map(str::to_owned));
+                let new = new.into_iter().chain(rest.lines());
+                self.tables.entry(table).or_default().extend(new.map(str::to_owned));
                 Outcome::Committed
             }
         }
@@ -157,7 +171,7 @@ pub(super) fn rows(table: &str, text: &str) -> Packed {
 
 pub(super) fn keyed(table: &str, text: &str) -> Packed {
     let (bytes, key) = (text.to_owned().into(), Some(text.to_owned()));
-    packed(table, Body::Whole { bytes, key, needs_time: false })
+    packed(table, Body::Member { bytes, key, needs_time: false })
 }
 
 pub(super) fn points(table: &str, lines: &[(&str, Time)]) -> Packed {

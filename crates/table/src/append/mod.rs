@@ -1,5 +1,6 @@
 //! A batch of rows on its way into a table.
 
+mod gathered;
 mod sorted;
 
 use std::fmt;
@@ -9,6 +10,7 @@ use apiary_bucket::Bucket;
 use arrow::array::{AsArray, RecordBatch};
 use arrow::compute::concat_batches;
 
+use self::gathered::Gathered;
 pub use self::sorted::SortedAppend;
 use crate::commit::commit_request::{TimeColumn, batch_bytes};
 use crate::commit::{Decision, Writer};
@@ -17,7 +19,7 @@ use crate::rewrite::Upload;
 use crate::table::Table;
 use crate::upsert::check::KeyCheck;
 use crate::upsert::key::RowKey;
-use crate::upsert::merge::collapse;
+use crate::upsert::merge::collapse_unless_overwriting;
 use crate::upsert::ranges::KeyRanges;
 use crate::upsert::write::{Identity, Proposed, Write};
 use crate::{Definition, Error, IdempotencyKey, OnMatch, Result, TableName, Version};
@@ -51,6 +53,7 @@ pub struct Append {
     former_key: Option<IdempotencyKey>,
     rule: OnMatch,
     keeps_values: bool,
+    gathered: Gathered,
     /// The mark for its files.
     pub(crate) replacing: Option<Replacing>,
     /// If its rows are matched by a key.
@@ -92,9 +95,14 @@ impl Keys {
     }
 
     /// Takes note of `chunk`, and returns it with each key once.
-    fn admit(&mut self, rule: &OnMatch, chunk: RecordBatch) -> Result<RecordBatch> {
+    fn admit(
+        &mut self,
+        rule: &OnMatch,
+        keeps_values: bool,
+        chunk: RecordBatch,
+    ) -> Result<RecordBatch> {
         let given = chunk.num_rows();
-        let (rows, keys) = collapse(&self.key, rule, chunk)?;
+        let (rows, keys) = collapse_unless_overwriting(&self.key, rule, keeps_values, chunk)?;
         self.covers_all_rows &= keys.len() == given;
         let ranges = KeyRanges::of(&keys);
         self.may_repeat |= self.ranges.overlaps(&ranges);
@@ -139,6 +147,7 @@ impl Append {
             former_key: None,
             rule: OnMatch::default(),
             keeps_values: false,
+            gathered: Gathered::default(),
             replacing: None,
             rows: 0,
             rows_distinct: 0,
@@ -208,6 +217,7 @@ impl Append {
         self.is_broken = true;
         let batch = self.admit(batch)?;
         if batch.num_rows() > 0 {
+            let batch = self.collapse_each_batch(batch).await?;
             self.pending.push(batch);
         }
         let is_due = match self.keys {
@@ -256,9 +266,10 @@ impl Append {
         if let Some(mut keys) = self.keys.take_if(|_| !rows.is_empty()) {
             let is_small = rows.iter().map(batch_bytes).sum::<usize>() <= MOST_INLINE_BYTES;
             let (rule, schema) = (self.rule.clone(), self.definition.stored_schema().clone());
+            let keeps_values = self.keeps_own_values();
             let admit = move || {
                 let chunk = concat_batches(&schema, &rows).map_err(Error::internal)?;
-                Result::Ok((vec![keys.admit(&rule, chunk)?], Some(keys)))
+                Result::Ok((vec![keys.admit(&rule, keeps_values, chunk)?], Some(keys)))
             };
             (rows, self.keys) =
                 if is_small { admit() } else { self.bucket().env().compute(admit).await }?;
@@ -290,7 +301,7 @@ impl Append {
 
     /// What the ledger said, and what that means to the client.
     pub(crate) async fn decide(
-        self,
+        mut self,
         key: Option<IdempotencyKey>,
     ) -> Result<(Decision, Result<Ack>)> {
         let is_statement = key.is_some_and(|key| key.is_of_statement());
@@ -299,9 +310,10 @@ impl Append {
         let follows = key.and_then(|key| key.follows);
         let key = key.map(|key| key.for_table(self.name(), first_id)).transpose()?;
         let former_key = self.former_key.map(|key| key.scoped(first_id));
+        let batch_keys = std::mem::take(&mut self.gathered.keys);
         let (table, identity) = (
             self.table.clone(),
-            Identity { key, former_key, inherited_keys, follows, is_statement },
+            Identity { key, former_key, inherited_keys, batch_keys, follows, is_statement },
         );
         let (decision, rows) = self.finish().await?.commit(&identity).await?;
         let ack = table.acknowledge(first_id, &decision, rows).await.map_err(|error| match error {
@@ -331,6 +343,7 @@ impl Append {
         if let Some(file) = self.file.take() {
             self.upload(file).await?;
         }
+        let keeps_own_values = self.keeps_own_values();
         let keys = self.keys.filter(|keys| !keys.may_repeat);
         let check = move || keys.map(Keys::into_check);
         let env = self.table.ledger.bucket.env();
@@ -342,6 +355,7 @@ impl Append {
             time_column: self.time_column,
             rule: self.rule,
             keeps_values: self.keeps_values,
+            keeps_own_values,
             proposed,
             files: self.uploaded,
             distinct_keys,

@@ -4,7 +4,7 @@
 //! as Arrow streams. Large batches are already Parquet files, which the JSON only names. What is
 //! in the frame begins with the usual [`checksum`], which also ties the commit request to its slot.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::Read;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
@@ -24,7 +24,7 @@ use super::envelope;
 use super::joint::{Joint, JointId};
 use super::transact::Transact;
 use crate::delta::actions::Add;
-use crate::idempotency::{Key, KeyName};
+use crate::idempotency::{Key, KeyName, UsedKey};
 use crate::upsert::check::KeyCheck;
 use crate::{Alteration, Definition, Error, Result, Version};
 
@@ -72,6 +72,9 @@ pub(crate) struct Request {
     /// Its [keys in dropped tables](crate::IdempotencyKey::inherited_by). They are only looked up too.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub(crate) inherited_keys: Vec<(Key, Version)>,
+    /// Those of the batches of which it was [gathered](crate::Append::consists_of). None may have been used.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub(crate) batch_keys: Vec<BatchKey>,
     /// The version of the [loaded](crate::Loads) rows from which it goes on. It is refused if they have been undone.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(crate) follows: Option<Version>,
@@ -88,6 +91,29 @@ pub(crate) struct Request {
     /// If given, the request is only prepared. It then has no rows but in files.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(crate) part_of: Option<Arc<Joint>>,
+}
+
+/// The key of one of the batches in a request, with the count that its sender is given if it comes again.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub(crate) struct BatchKey {
+    pub(crate) key: Key,
+    pub(crate) rows: u64,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub(crate) inherited: Vec<(Key, Version)>,
+}
+
+impl BatchKey {
+    pub(crate) fn names(&self) -> impl Iterator<Item = KeyName> {
+        self.inherited.iter().map(|it| it.0.name).chain([self.key.name])
+    }
+
+    /// Its use among `used`, be it for these rows or for others.
+    pub(crate) fn use_among(&self, used: &BTreeMap<KeyName, UsedKey>) -> Option<UsedKey> {
+        let inherited = self.inherited.iter().find_map(|&(key, last)| {
+            used.get(&key.name).filter(|used| used.key == key && used.version <= last)
+        });
+        used.get(&self.key.name).or(inherited).copied()
+    }
 }
 
 /// The time column that a writer took the table to have, which may be none.
@@ -180,6 +206,7 @@ impl Request {
             former_key: None,
             transcript_key: None,
             inherited_keys: Vec::new(),
+            batch_keys: Vec::new(),
             follows: None,
             operation,
             is_statement: false,
@@ -196,7 +223,8 @@ impl Request {
     /// The names that must be looked up before it can be decided.
     pub(crate) fn key_names(&self) -> impl Iterator<Item = KeyName> {
         let inherited = self.inherited_keys.iter().map(|(key, _)| *key);
-        self.key.into_iter().chain(self.former_key).chain(inherited).map(|key| key.name)
+        let own = self.key.into_iter().chain(self.former_key).chain(inherited);
+        own.map(|key| key.name).chain(self.batch_keys.iter().flat_map(BatchKey::names))
     }
 
     pub(crate) fn is_append(&self) -> bool {
@@ -237,6 +265,7 @@ impl Request {
             }
             _ => 0,
         };
+        let own_bytes = own_bytes + size_of_val(&self.batch_keys[..]);
         OVERHEAD_BYTES + own_bytes + self.files().iter().map(Add::memory_bytes).sum::<usize>()
     }
 }

@@ -9,7 +9,7 @@ use apiary_bucket::Slot;
 use apiary_swarm::NodeId;
 use arrow::array::RecordBatch;
 
-use super::commit_request::{CommitRequest, Operation, Reason, Request, TimeColumn};
+use super::commit_request::{BatchKey, CommitRequest, Operation, Reason, Request, TimeColumn};
 use super::flaws::flaw;
 use super::joint::{Joint, JointId, Part, Parts};
 use super::overlaps::Group;
@@ -377,6 +377,9 @@ impl<'a> Draft<'a> {
                 return Outcome::Repeated { version: used.version, rows: used.rows };
             }
         }
+        if request.batch_keys.iter().any(|it| it.use_among(&self.used_keys).is_some()) {
+            return Outcome::KeyReused;
+        }
         if let Some((table, version)) = self.state.definition.as_ref().zip(request.follows)
             && table.has_undone(version)
         {
@@ -530,6 +533,9 @@ impl<'a> Draft<'a> {
     fn record_key(&mut self, request: &Request, rows: u64) {
         let version = self.state.next;
         for key in request.key.into_iter().chain(request.transcript_key) {
+            self.used_keys.insert(key.name, UsedKey { key, version, rows });
+        }
+        for &BatchKey { key, rows, .. } in &request.batch_keys {
             self.used_keys.insert(key.name, UsedKey { key, version, rows });
         }
         if self.needs_reminder(request) {

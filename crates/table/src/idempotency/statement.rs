@@ -26,7 +26,7 @@
 //! A query that is handed to the swarm claims the slot of its id too, so no write can have that id. So does
 //! whoever stops a statement before its first step.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use apiary_bucket::{Claim, checksum};
 use apiary_swarm::STATEMENTS;
@@ -35,6 +35,7 @@ use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 
 use super::lookup::Lookup;
+use super::runs::forgotten_until;
 use super::{IdempotencyKey, Key, KeyName, UsedKey, digest, notes};
 use crate::commit::commit_request::Request;
 use crate::ledger::Care;
@@ -326,7 +327,10 @@ impl Tables {
         let sealed_at = state.key_runs.iter().map(|run| run.sealed_at).max();
         let age = sealed_at.and_then(|at| (at - time + CLOCKS_DIFFER_BY).to_std().ok());
         let retention = state.definition.as_ref().map(|table| table.options.key_retention);
-        Ok(age.zip(retention).is_some_and(|(age, retention)| age > retention))
+        // The record outlasts a raise of the retention. But nodes of earlier releases do not keep it.
+        let is_recorded =
+            forgotten_until(&state.key_runs).is_some_and(|at| at + CLOCKS_DIFFER_BY > time);
+        Ok(is_recorded || age.zip(retention).is_some_and(|(age, retention)| age > retention))
     }
 
     /// Whether a query may have [taken](Tables::take_id_for_query) this id. Fails if a write has it.
@@ -455,10 +459,17 @@ impl Table {
 
     /// How the name of `key` has been used, if it has.
     pub(super) async fn use_of(&self, key: Key) -> Result<Option<UsedKey>> {
+        Ok(self.uses_of(&BTreeSet::from([key.name])).await?.remove(&key.name))
+    }
+
+    pub(crate) async fn uses_of(
+        &self,
+        names: &BTreeSet<KeyName>,
+    ) -> Result<BTreeMap<KeyName, UsedKey>> {
         let mut keys = Lookup::new(self.ledger.bucket.clone(), self.common.key_sizes());
         let mut state = self.ledger.partial_latest(Care::Thorough).await?;
-        let used = loop {
-            match keys.find(&state, &BTreeSet::from([key.name])).await {
+        loop {
+            match keys.find(&state, names).await {
                 // Nothing pins a run of keys, and one that is merged into another is soon deleted.
                 Err(error) if error.is_damage() => {
                     let newer = self.ledger.partial_latest(Care::Thorough).await?;
@@ -467,10 +478,9 @@ impl Table {
                     }
                     state = newer;
                 }
-                used => break used?,
+                used => return used,
             }
-        };
-        Ok(used.get(&key.name).copied())
+        }
     }
 
     /// What the request with `key` was told, if it has been applied.

@@ -97,6 +97,16 @@ pub(crate) fn collapse(
     rule: &OnMatch,
     rows: RecordBatch,
 ) -> Result<(RecordBatch, Vec<KeyHash>)> {
+    collapse_unless_overwriting(key, rule, false, rows)
+}
+
+/// [`collapse`], which if it `keeps_values` fails with [`Error::NotTogether`] rather than change one that is not NULL.
+pub(crate) fn collapse_unless_overwriting(
+    key: &RowKey,
+    rule: &OnMatch,
+    keeps_values: bool,
+    rows: RecordBatch,
+) -> Result<(RecordBatch, Vec<KeyHash>)> {
     key.refuse_nulls(&rows)?;
     let (hashes, identified) = (key.hashes(&rows), identified(key, &rows));
     let sought = identified.iter().map(|&(row, _)| hashes[row]).collect();
@@ -107,6 +117,10 @@ pub(crate) fn collapse(
 
     let (values, mut places) = (key.values(&rows)?, HashMap::default());
     let (mut identified, mut picks) = (identified.into_iter().peekable(), Picks::new(&rows));
+    let kept = rows.columns().iter().filter(|_| keeps_values);
+    let comparators = kept.map(|it| make_comparator(it, it, SortOptions::default()));
+    let comparators: Vec<_> =
+        comparators.collect::<std::result::Result<_, _>>().map_err(Error::internal)?;
     for row in 0..rows.num_rows() {
         let next = picks.0[0].len();
         let place = match identified.next_if(|it| it.0 == row) {
@@ -122,8 +136,13 @@ pub(crate) fn collapse(
             OnMatch::Update(_) => return Err(Error::KeyTwice(key.describe(&rows, row))),
             OnMatch::Ignore => {}
             OnMatch::Replace | OnMatch::MergeFields | OnMatch::KeepPoints => {
-                for (picks, column) in picks.0.iter_mut().zip(rows.columns()) {
+                for (at, (picks, column)) in picks.0.iter_mut().zip(rows.columns()).enumerate() {
                     if column.is_valid(row) || !rule.is_for_lines() {
+                        let old = picks[place].1;
+                        if keeps_values && column.is_valid(old) && comparators[at](old, row).is_ne()
+                        {
+                            return Err(Error::NotTogether);
+                        }
                         picks[place] = (PROPOSED, row);
                     }
                 }

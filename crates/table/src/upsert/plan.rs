@@ -9,7 +9,7 @@ use arrow::compute::concat_batches;
 
 use super::OnMatch;
 use super::check::KeyCheck;
-use super::merge::{Meeting, Merged, collapse, take};
+use super::merge::{Meeting, Merged, collapse_unless_overwriting, take};
 use super::ranges::{KeyRanges, Times};
 use super::search::{Hits, Searcher, Sought};
 use super::write::{Proposed, Write};
@@ -185,9 +185,10 @@ impl Planner<'_> {
         let (key, rule, schema) =
             (key.clone(), self.write.rule.clone(), definition.stored_schema().clone());
         let mut ranges = std::mem::take(&mut self.ranges);
+        let keeps_values = self.write.keeps_own_values;
         let prepare = move || {
-            let (rows, keys) =
-                collapse(&key, &rule, conform(&rows, &schema).map_err(Error::internal)?)?;
+            let rows = conform(&rows, &schema).map_err(Error::internal)?;
+            let (rows, keys) = collapse_unless_overwriting(&key, &rule, keeps_values, rows)?;
             let sought = Sought::new(keys);
             ranges.extend(&sought.ranges);
             Result::Ok((rows, Arc::new(sought), ranges))
@@ -274,7 +275,10 @@ impl Planner<'_> {
             let is_own =
                 |row: usize| has_only_added && self.own_paths.contains(places[row].0.path());
             let overwritten = merged.overwritten(&stored, &self.searcher.definition)?;
-            if let Some(row) = overwritten.into_iter().find(|&row| !is_own(row)) {
+            let is_of_this_write = |&row: &usize| self.own_paths.contains(places[row].0.path());
+            if self.write.keeps_own_values && overwritten.iter().any(is_of_this_write) {
+                return Err(Error::NotTogether);
+            } else if let Some(row) = overwritten.into_iter().find(|&row| !is_own(row)) {
                 return Err(Error::WouldReplace(self.searcher.key.describe(&stored, row)));
             }
         }

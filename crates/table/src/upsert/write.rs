@@ -18,7 +18,7 @@ use super::OnMatch;
 use super::check::{KeyCheck, PlainRule};
 use super::key::RowKey;
 use super::plan::Plan;
-use crate::commit::commit_request::{Operation, Reason, Request, TimeColumn};
+use crate::commit::commit_request::{BatchKey, Operation, Reason, Request, TimeColumn};
 use crate::commit::{Decision, Writer};
 use crate::idempotency::Key;
 use crate::ledger::Outcome;
@@ -44,6 +44,8 @@ pub(crate) struct Write {
     pub(crate) rule: OnMatch,
     /// Whether it fails rather than change a stored value.
     pub(crate) keeps_values: bool,
+    /// The same for the values of its own earlier rows.
+    pub(crate) keeps_own_values: bool,
     pub(crate) proposed: Proposed,
     /// The files that hold the rows, if they are too many for a commit request.
     pub(crate) files: Vec<Upload>,
@@ -65,6 +67,7 @@ pub(crate) struct Identity {
     pub(crate) key: Option<Key>,
     pub(crate) former_key: Option<Key>,
     pub(crate) inherited_keys: Vec<(Key, Version)>,
+    pub(crate) batch_keys: Vec<BatchKey>,
     pub(crate) follows: Option<Version>,
     pub(crate) is_statement: bool,
 }
@@ -107,8 +110,9 @@ impl Write {
     pub(crate) async fn commit(mut self, identity: &Identity) -> Result<(Decision, u64)> {
         let is_keyed = self.definition.row_key_for(&self.rule).is_some();
         // The committer matches rows that come in a commit request, if their rule allows it.
-        let rule =
-            PlainRule::of(&self.rule).filter(|_| self.files.is_empty() && !self.keeps_values);
+        let is_plain =
+            self.files.is_empty() && !self.keeps_values && identity.batch_keys.is_empty();
+        let rule = PlainRule::of(&self.rule).filter(|_| is_plain);
         if is_keyed && rule.is_none() && !self.may_be_new() {
             return self.persist(identity).await;
         }
@@ -195,7 +199,8 @@ impl Write {
         let writes_nothing = plan.inline.is_none() && plan.files.is_empty() && !plan.adds_own_files;
         // With a key even this must be recorded, or a second copy could undo a later correction.
         // And only the ledger can say whether a prepared part is about to remove the rows.
-        if writes_nothing && identity.key.is_none() && snapshot.state().parts.is_empty() {
+        let has_key = identity.key.is_some() || !identity.batch_keys.is_empty();
+        if writes_nothing && !has_key && snapshot.state().parts.is_empty() {
             return Ok(Some((unsent(Outcome::Applied), plan.rows)));
         }
         if unless_overtaken(self.copy(&snapshot, &mut plan, &mut progress.copies).await)?.is_none()
@@ -287,6 +292,7 @@ impl Write {
                 former_key: identity.former_key,
                 follows: identity.follows,
                 inherited_keys: identity.inherited_keys.clone(),
+                batch_keys: identity.batch_keys.clone(),
                 ..Request::new(identity.key, operation)
             })
         };

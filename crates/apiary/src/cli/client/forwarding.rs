@@ -14,7 +14,9 @@ use serde::Deserialize;
 use serde_json::{Value, json};
 
 use super::{Ack, Answered, Client, Credentials, Failure, Forbidden, Nodes, at, send};
-use crate::media::{ARRIVED_HEADER, BROKE_OFF, FIRST_SENT_HEADER, KEY_FORGOTTEN, REJECTED_HEADER};
+use crate::media::{
+    ARRIVED_HEADER, BROKE_OFF, FIRST_SENT_HEADER, GATHERED_HEADER, KEY_FORGOTTEN, REJECTED_HEADER,
+};
 
 /// An answer that takes longer says too little of what time it is.
 const TIME_LIMIT: Duration = Duration::from_secs(3);
@@ -99,7 +101,13 @@ impl Uplink {
     pub(crate) async fn write(&self, request: &Request) -> Result<Outcome> {
         let Target { path, query, content_type } = &request.target;
         let path = &Vec::from_iter(path.iter().map(String::as_str));
-        let body = &Bytes::from(zstd::bulk::compress(&request.body, 3)?);
+        // Two frames, which spares a copy of the body.
+        let mut body = match &request.manifest {
+            Some(it) => zstd::bulk::compress(&[serde_json::to_vec(it)?, vec![b'\n']].concat(), 3)?,
+            None => Vec::new(),
+        };
+        body.extend(zstd::bulk::compress(&request.body, 3)?);
+        let body = &Bytes::from(body);
         let is_in_doubt = &AtomicBool::new(request.is_in_doubt);
         let is_rows = path.last() == Some(&"rows");
         let written = self.of_any_node(|node| async move {
@@ -107,6 +115,9 @@ impl Uplink {
                 .header(CONTENT_TYPE, content_type)
                 .header(CONTENT_ENCODING, "zstd")
                 .header("Idempotency-Key", &request.key);
+            if request.manifest.is_some() {
+                post = post.header(GATHERED_HEADER, "true");
+            }
             let first_sent = is_in_doubt.swap(true, Relaxed).then_some(request.first_sent_nanos);
             for (name, nanos) in
                 [(FIRST_SENT_HEADER, first_sent), (ARRIVED_HEADER, request.arrived_nanos)]

@@ -20,6 +20,7 @@ mod column;
 mod conform;
 mod copy;
 mod csv;
+mod gathering;
 mod inflate;
 mod ipc;
 pub mod lines;
@@ -44,6 +45,7 @@ pub(crate) use self::coarse_times::CoarseTimes;
 pub use self::copy::{BINARY_SIGNATURE, CopyDecoder, CopyFormat, CopyOptions, numeric_as_text};
 pub use self::csv::syntax::Syntax;
 pub use self::csv::{CsvOptions, Evidence, HEADER_SEARCH_BYTES, Header, Inference, infer};
+pub use self::gathering::Gathering;
 pub use self::inflate::Encoding;
 pub use self::ndjson::sample_json;
 pub use self::pandas_index::{check_pandas_index, with_pandas_notes};
@@ -52,6 +54,8 @@ use crate::media;
 
 /// The most that a body may hold, both as sent and once its `Content-Encoding` is undone.
 pub const MAX_BODY_BYTES: usize = 64 << 20;
+/// The most that an idempotency key may have.
+pub const LONGEST_KEY_BYTES: usize = 1024;
 /// What the smallest node lets the decoder of a large body use.
 pub const LEAST_DECODER_BYTES: usize = 16 << 20;
 /// Sorted readings in Parquet expand some twentyfold. A body that expands past both of these is
@@ -279,6 +283,8 @@ pub enum Source {
     Points(lines::Points),
     /// Another, without so many of its first rows.
     Rest(Box<Source>, usize),
+    /// Several whole bodies, one after another.
+    InTurn(Arc<[Source]>),
 }
 
 impl Source {
@@ -288,6 +294,7 @@ impl Source {
             Source::Body(.., body) => body.len(),
             Source::Points(points) => points.bytes(),
             Source::Rest(whole, _) => whole.bytes(),
+            Source::InTurn(sources) => sources.iter().map(Source::bytes).sum(),
         }
     }
 
@@ -307,12 +314,19 @@ impl Source {
             Source::Rest(whole, unwanted_rows) => {
                 Ok(Decoder { unwanted_rows, ..whole.decoder(table, limits)? })
             }
+            Source::InTurn(sources) => {
+                Ok(Decoder::of(Box::new(gathering::InTurn::new(sources, table, limits)), limits))
+            }
         }
     }
 
     /// The memory to set aside for decoding it within `limits`, apart from the body itself.
     pub fn memory_needed(self, limits: Limits) -> usize {
         let batch_bytes = BATCH_BYTES + MAX_ROW_BYTES;
+        if let Source::InTurn(sources) = self {
+            let each = sources.iter().map(|it| it.clone().memory_needed(limits));
+            return batch_bytes + each.max().unwrap_or(0);
+        }
         let Source::Body(format, _, body) = self else { return batch_bytes };
         match format {
             // The child has a copy of the file.

@@ -28,7 +28,14 @@ pub(in crate::server) fn of_rows(
     };
     let body = match header_bytes {
         Some(at) => Body::Rows { header: bytes.slice(..at), rows: bytes.slice(at..) },
-        None => Body::Whole { bytes, key, needs_time: false },
+        // Each Parquet file takes a process to read, and another encoding is undone for a whole body.
+        None if format == Format::Parquet
+            || query.iter().any(|it| it.0 == "encoding")
+            || bytes.is_empty() =>
+        {
+            Body::Whole { bytes, key, needs_time: false }
+        }
+        None => Body::Member { bytes, key, needs_time: false },
     };
     let path = ["v1", "tables", table.as_str(), "rows"].map(str::to_owned).into();
     let target = Target { path, query, content_type: format.content_type().to_owned() };
@@ -71,8 +78,10 @@ pub(in crate::server) fn of_lines(
     }
     // A quote that is never closed could take the lines of another batch with it.
     let is_harmless = |line: &[u8]| line.len() < LONG_LINE_BYTES && !line.contains(&b'"');
-    let may_gather = key.is_none() && are_all_kept && bad.iter().all(|it| is_harmless(it.0));
-    let points = may_gather.then(|| measurements.iter().map(points_of).collect()).flatten();
+    let may_gather = are_all_kept && bad.iter().all(|it| is_harmless(it.0));
+    let points = (may_gather && key.is_none())
+        .then(|| measurements.iter().map(points_of).collect())
+        .flatten();
 
     let (body, precision, is_v1) = match points {
         Some::<Vec<Points>>(mut points) => {
@@ -81,7 +90,14 @@ pub(in crate::server) fn of_lines(
         }
         None => {
             let needs_time = measurements.iter().any(|it| it.points.untimed() > 0);
-            (Body::Whole { bytes: bytes.clone(), key, needs_time }, envelope.precision, is_v1)
+            // Only a whole body may begin with a byte order mark.
+            let body = if may_gather && key.is_some() && bytes[0].is_ascii() {
+                let end = if bytes.ends_with(b"\n") { "" } else { "\n" };
+                Body::Member { bytes: [&bytes, end.as_bytes()].concat().into(), key, needs_time }
+            } else {
+                Body::Whole { bytes: bytes.clone(), key, needs_time }
+            };
+            (body, envelope.precision, is_v1)
         }
     };
     let precision = match precision {

@@ -26,7 +26,7 @@ use super::rows::{csv_options, encoding, format, key, purpose};
 use super::upload::{header, receive_into};
 use crate::formats::decode;
 use crate::formats::decode::lines::Envelope;
-use crate::media::{ARRIVED_HEADER, FIRST_SENT_HEADER};
+use crate::media::{ARRIVED_HEADER, FIRST_SENT_HEADER, GATHERED_HEADER};
 use crate::server::forward::{Forwarder, MEMORY_BYTES, batches};
 use crate::server::ingest::Purpose;
 use crate::server::memory::Memory;
@@ -129,7 +129,8 @@ async fn write(
         let Query(parameters) = parameters.map_err(|it| ApiError::new(Code::InvalidRequest, it))?;
         let (bucket, precision) =
             (parameters.bucket()?.map(Into::into), parameters.precision(is_v1)?);
-        let envelope = Envelope { bucket, precision, now_micros: 0, arrived_micros: None };
+        let envelope =
+            Envelope { bucket, precision, now_micros: 0, arrived_micros: None, gathering: None };
         let batch = move |key, body| batches::of_lines((envelope, is_v1), key, body, is_local);
         door.queue(&headers, body, batch).await
     };
@@ -156,8 +157,9 @@ impl Door {
             let message = format!("the swarm refuses the forwarder's token: {why}");
             return Err(ApiError::new(Code::Unauthenticated, message));
         }
-        if let Some(name) =
-            [ARRIVED_HEADER, FIRST_SENT_HEADER].iter().find(|it| headers.contains_key(**it))
+        if let Some(name) = [ARRIVED_HEADER, FIRST_SENT_HEADER, GATHERED_HEADER]
+            .iter()
+            .find(|it| headers.contains_key(**it))
         {
             return Err(ApiError::new(Code::Unsupported, format!("only a node takes {name}")));
         }

@@ -11,10 +11,10 @@ use serde::Deserialize;
 
 use super::Writing;
 use super::error::{ApiError, Code};
-use super::rows::{encoding, key, time};
+use super::rows::{encoding, is_gathered, key, time};
 use super::upload::receive;
-use crate::formats::decode::MAX_BODY_BYTES;
 use crate::formats::decode::lines::{Envelope, Precision};
+use crate::formats::decode::{Gathering, MAX_BODY_BYTES};
 use crate::media::{ARRIVED_HEADER, FIRST_SENT_HEADER, REJECTED_HEADER};
 use crate::server::Node;
 
@@ -105,17 +105,21 @@ async fn commit(
     body: Body,
 ) -> Result<Response, ApiError> {
     let Query(parameters) = parameters.map_err(|why| ApiError::new(Code::InvalidRequest, why))?;
-    let envelope = Envelope {
+    let mut envelope = Envelope {
         bucket: parameters.bucket()?.map(Into::into),
         precision: parameters.precision(is_v1)?,
         now_micros: node.member.bucket().store_time().timestamp_micros(),
         arrived_micros: time(headers, ARRIVED_HEADER)?.map(|it| it.timestamp_micros()),
+        gathering: None,
     };
     let (encoding, key) = (encoding(headers)?, key(headers)?);
     let first_sent = time(headers, FIRST_SENT_HEADER)?;
     let (mut body, mut reservation) = receive(node, Scope::Write, body, MAX_BODY_BYTES).await?;
     if let Some(encoding) = encoding {
         body = node.ingest.inflate(encoding, body, &mut reservation).await?;
+    }
+    if is_gathered(headers)? {
+        envelope.gathering = Some(Gathering::take_from(&mut body)?.of_lines(&body)?.into());
     }
     let (bad, unapplied) = node
         .ingest

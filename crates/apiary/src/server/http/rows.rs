@@ -13,11 +13,9 @@ use serde_json::{Value, json};
 use super::Writing;
 use super::error::{ApiError, Code};
 use super::upload::{header, receive};
-use crate::formats::decode::{CsvOptions, Encoding, Format, MAX_BODY_BYTES};
-use crate::media::{self, FIRST_SENT_HEADER};
+use crate::formats::decode::{CsvOptions, Encoding, Format, LONGEST_KEY_BYTES, MAX_BODY_BYTES};
+use crate::media::{self, FIRST_SENT_HEADER, GATHERED_HEADER};
 use crate::server::ingest::{Batch, Purpose};
-
-const LONGEST_KEY_BYTES: usize = 1024;
 
 pub(super) async fn append(
     Writing(node): Writing,
@@ -31,7 +29,11 @@ pub(super) async fn append(
     let table = TableName::parse(&name)?;
     let (format, encoding, key) = (format(&headers)?, encoding(&headers)?, key(&headers)?);
     let Query(mut parameters) = parameters.map_err(|it| ApiError::new(Code::InvalidRequest, it))?;
-    let purpose = purpose(&mut parameters, scope)?;
+    let purpose = match (purpose(&mut parameters, scope)?, is_gathered(&headers)?) {
+        (Purpose::Rows, true) if format != Format::Parquet => Purpose::Gathered,
+        (_, true) => return Err(ApiError::new(Code::Unsupported, "files cannot be gathered")),
+        (purpose, false) => purpose,
+    };
     let csv = csv_options(format, parameters)?;
     let (body, reservation) = receive(&node, Scope::Write, body, MAX_BODY_BYTES).await?;
     let first_sent = time(&headers, FIRST_SENT_HEADER)?;
@@ -105,6 +107,18 @@ pub(super) fn key(headers: &HeaderMap) -> Result<Option<String>, ApiError> {
             Err(ApiError::new(Code::InvalidRequest, message))
         }
         key => Ok(key.map(str::to_owned)),
+    }
+}
+
+/// Whether the body has several batches.
+pub(super) fn is_gathered(headers: &HeaderMap) -> Result<bool, ApiError> {
+    match header(headers, GATHERED_HEADER)? {
+        None => Ok(false),
+        Some("true") if key(headers)?.is_some() => Ok(true),
+        Some(_) => {
+            let message = format!("{GATHERED_HEADER} must be true, and needs an Idempotency-Key");
+            Err(ApiError::new(Code::InvalidRequest, message))
+        }
     }
 }
 

@@ -8,6 +8,7 @@
 mod expired;
 mod files;
 mod forgotten;
+mod gathered;
 mod opener;
 mod parted;
 mod points;
@@ -65,6 +66,8 @@ pub(super) struct Batch {
 /// What a body is sent for.
 pub(super) enum Purpose {
     Rows,
+    /// It is [several batches](gathered) of rows.
+    Gathered,
     /// It is a batch of a file.
     Step(Box<Step>),
     /// It is a whole file, to be added unless the table has had it, or else `again`.
@@ -201,12 +204,15 @@ impl Ingest {
         }
         // The key covers the inflated body, since gzip stamps each compression with the time.
         let key = match (key_text.clone(), body.clone(), &purpose) {
-            (Some(key), body, Purpose::Rows | Purpose::TakeBack) => {
+            (Some(key), body, Purpose::Rows | Purpose::Gathered | Purpose::TakeBack) => {
                 Some(self.run(move || IdempotencyKey::for_rows(&key, &body)).await)
             }
             _ => None,
         };
         if let Some(charset) = csv.encoding()? {
+            if matches!(purpose, Purpose::Gathered) {
+                return Err(apiary_table::Error::NotTogether.into());
+            }
             // A byte becomes at most three.
             let overhead_bytes = reservation.bytes() - body.len();
             reservation.resize(reservation.bytes() + 3 * body.len())?;
@@ -223,11 +229,15 @@ impl Ingest {
         if let Some(ack) = Box::pin(self.settle_late_rows(table, key.zip(first_sent))).await? {
             return Ok((ack, 0));
         }
-        let (source, reservation) =
-            (Source::Body(format, csv.into(), body), &Mutex::new(reservation));
+        let (csv, reservation) = (Arc::new(csv), &Mutex::new(reservation));
+        let (whole, source) =
+            ((format, csv.clone(), body.clone()), Source::Body(format, csv, body));
         let body = &Prepared { source, scope, title_lines: AtomicU64::new(0) };
         let ack = match purpose {
             Purpose::Rows => self.write_rows(table, body, key, reservation).await?,
+            Purpose::Gathered => {
+                Box::pin(self.write_gathered(table, whole, (key, scope), reservation)).await?
+            }
             Purpose::Step(step) => {
                 Box::pin(self.write_step(table, &step, body, reservation)).await?
             }
@@ -252,19 +262,31 @@ impl Ingest {
             *columns.lock() = Some(append.definition().schema.clone());
             scope.limit(append);
         };
-        let ack = match (self.append(table, source, prepare, key, reservation).await, key) {
-            (Err(unfit), Some(key)) if unfit.is_refusal() => {
-                self.tables.earlier_ack(table, key).await?.ok_or(unfit)?
-            }
-            (outcome, _) => outcome?.0,
-        };
-        self.rows_acknowledged.fetch_add(ack.rows, Relaxed);
+        let appended = self.append(table, source, prepare, key, reservation).await;
+        let ack = self.acknowledge(table, key, appended).await?;
         if let Source::Body(Format::Csv, csv, body) = source.clone()
             && let Some(columns) = columns.into_inner()
         {
             let count = move || Header::find(&body, &columns, &csv).map(|it| it.title_lines(&body));
             title_lines.store(self.run(count).await.unwrap_or(0), Relaxed);
         }
+        Ok(ack)
+    }
+
+    /// What the sender of rows is told. They may have been committed before, though they no longer fit.
+    async fn acknowledge(
+        &self,
+        table: &TableName,
+        key: Option<IdempotencyKey>,
+        appended: Result<(Ack, bool), Error>,
+    ) -> Result<Ack, Error> {
+        let ack = match (appended, key) {
+            (Err(unfit), Some(key)) if unfit.is_refusal() => {
+                self.tables.earlier_ack(table, key).await?.ok_or(unfit)?
+            }
+            (outcome, _) => outcome?.0,
+        };
+        self.rows_acknowledged.fetch_add(ack.rows, Relaxed);
         Ok(ack)
     }
 
@@ -350,7 +372,9 @@ impl Ingest {
         Limits {
             working_bytes: self.memory.decoder_bytes(),
             total_bytes: match source {
-                Source::Body(..) | Source::Rest(..) => most_decoded_bytes(source.bytes()),
+                Source::Body(..) | Source::Rest(..) | Source::InTurn(_) => {
+                    most_decoded_bytes(source.bytes())
+                }
                 // Their size was checked before any table was written.
                 Source::Points(_) => usize::MAX,
             },

@@ -388,6 +388,7 @@ impl Ingest {
         let (mut key, format_1_key) = keys_of(sent).await;
         // The good lines may have come by themselves. Format 2 also knew a request only by those.
         if points.count() < sent.count()
+            && points.gathering().is_none()
             && let (Some(theirs), _) = keys_of(points).await
             && self.tables.earlier_ack(table, theirs).await?.is_some()
         {
@@ -407,14 +408,18 @@ impl Ingest {
         if points.count() == 0 {
             return Ok(());
         }
-        let source = Source::Points(points.clone());
-        let (first, is_repeat) =
-            match (self.append(table, &source, prepare, key, reservation).await, key) {
-                (Err(refusal @ Error::Table(TableError::WouldReplace(_))), Some(key)) => {
-                    (self.tables.earlier_ack(table, key).await?.ok_or(refusal)?, true)
-                }
-                (outcome, _) => outcome?,
-            };
+        let appended = if points.gathering().is_some() {
+            let held = (reservation, &request.unapplied);
+            Box::pin(self.append_gathered_lines(table, (points, sent), (&prepare, key), held)).await
+        } else {
+            self.append(table, &Source::Points(points.clone()), prepare, key, reservation).await
+        };
+        let (first, is_repeat) = match (appended, key) {
+            (Err(refusal @ Error::Table(TableError::WouldReplace(_))), Some(key)) => {
+                (self.tables.earlier_ack(table, key).await?.ok_or(refusal)?, true)
+            }
+            (outcome, _) => outcome?,
+        };
         if !is_repeat || self.may_be_stored_otherwise(table, points).await? {
             return Ok(());
         }
@@ -452,7 +457,7 @@ fn digest(table: Option<&Snapshot>) -> blake3::Hash {
 }
 
 /// What marks an exact resend of `points`. Also the key that format 1 gave them.
-fn resend_keys(
+pub(super) fn resend_keys(
     points: &Points,
     clients_key: Option<&str>,
 ) -> (Option<IdempotencyKey>, Option<IdempotencyKey>) {
@@ -531,7 +536,12 @@ impl Error {
     }
 
     /// A refusal says that nothing was applied, which is untrue once another table has its lines.
+    /// But gathered batches would never get further, and count once when they come apart.
     fn unfinished_if(self, may_have_written: bool) -> Error {
-        if may_have_written { Error::Unfinished(self.to_string()) } else { self }
+        if may_have_written && !matches!(self, Error::Table(TableError::NotTogether)) {
+            Error::Unfinished(self.to_string())
+        } else {
+            self
+        }
     }
 }

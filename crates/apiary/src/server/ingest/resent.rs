@@ -86,6 +86,22 @@ impl Ingest {
         Ok((unapplied.reject(REASON), expired))
     }
 
+    /// The places of those of `points` that the table does not have just so.
+    pub(super) async fn unstored(
+        &self,
+        table: &TableName,
+        points: &Points,
+    ) -> Result<impl Iterator<Item = usize>> {
+        let now = self.tables.snapshot_for_definition(table).await?;
+        let mut is_stored = Vec::new();
+        let note = |_: &RecordBatch, _, likeness: Option<Likeness>| {
+            is_stored
+                .push(likeness.is_some_and(|it| it.differing.is_empty() && it.lacking.is_empty()));
+        };
+        self.compare(points, &now, now.definition(), note).await?;
+        Ok((0..is_stored.len()).filter(move |&it| !is_stored[it]))
+    }
+
     /// Those of the `lines` among `points` whose NULLs in `now` are no correction. The fields must have had no value
     /// since the point was last deleted, or else since the version `first`, if the line was bad then.
     async fn never_blanked(

@@ -88,6 +88,14 @@ pub(crate) struct Run {
     keys: usize,
     /// The store's Last-Modified on a version no older than any of these keys.
     pub(super) sealed_at: DateTime<Utc>,
+    /// That date of the newest run that had been dropped when this one was written.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    forgotten_until: Option<DateTime<Utc>>,
+}
+
+/// No key that was used later than this has been dropped from `runs`, as far as they tell.
+pub(super) fn forgotten_until(runs: &[Run]) -> Option<DateTime<Utc>> {
+    runs.iter().filter_map(|run| run.forgotten_until).max()
 }
 
 impl Run {
@@ -106,7 +114,8 @@ impl Run {
         let records = UsedKey::encode_all(keys);
         let file = [&prefixes[..], &records, &checksums_of(&records)].concat();
         bucket.put(&state.table.key_run_key(&id), file.into()).await?;
-        Ok((Run { id, keys: keys.len(), sealed_at }, Prefixes(prefixes.into())))
+        let forgotten_until = forgotten_until(&state.key_runs);
+        Ok((Run { id, keys: keys.len(), sealed_at, forgotten_until }, Prefixes(prefixes.into())))
     }
 
     async fn keys(&self, bucket: &Bucket, state: &State) -> Result<Vec<UsedKey>> {
@@ -259,6 +268,8 @@ impl Sealed {
             }
             _ => state.key_runs.to_vec(),
         };
+        let dropped = state.key_runs.iter().filter(|run| !kept_runs.contains(run));
+        let dropped_until = dropped.map(|run| run.sealed_at).max();
 
         let mut keys: Vec<_> =
             state.recent_keys.values().flat_map(|keys| keys.iter().copied()).collect();
@@ -283,6 +294,7 @@ impl Sealed {
 
         let (mut new_run, prefixes) =
             Run::write(bucket, &state, &keys, sealed_at, may_have_statements).await?;
+        new_run.forgotten_until = new_run.forgotten_until.max(dropped_until);
         let written_at = ledger.date_of(&state.table.key_run_key(&new_run.id)).await?;
         let earlier_ms = state.key_runs.iter().map(|run| run.sealed_at.timestamp_millis());
         let date_ms = sealed_at.max(written_at).timestamp_millis();

@@ -38,10 +38,10 @@ impl Lines {
     }
 
     fn add_row(&mut self, line: &Line) -> Result<(), Flaw> {
-        let Lines { points, layout, places, rows, digits, .. } = self;
+        let Lines { points, done, layout, places, rows, digits } = self;
         layout.place(line, points.bucket(), places)?;
         check_unchanged(layout)?;
-        let (micros, nanos) = points.envelope.time(line.timestamp)?;
+        let (micros, nanos) = points.time(*done, line.timestamp)?;
         let mut set_number = |column: usize, number: i64| {
             digits.clear();
             write!(digits, "{number}").expect("a string takes any text");

@@ -29,7 +29,7 @@ pub use self::rejected::Rejected;
 pub use self::sift::{fitting, sift};
 pub use self::survey::{Measurement, survey, survey_bytes};
 use self::syntax::Line;
-use super::Flaw;
+use super::{Flaw, Gathering};
 
 /// Every key of every line is looked up in one of these.
 type ByName<T> = std::collections::HashMap<String, T, foldhash::fast::RandomState>;
@@ -57,6 +57,8 @@ pub struct Envelope {
     pub now_micros: i64,
     /// The time of a line that has none, if it is not that.
     pub arrived_micros: Option<i64>,
+    /// The batches in which they were sent, if they have been gathered.
+    pub gathering: Option<Arc<Gathering>>,
 }
 
 impl Envelope {
@@ -167,6 +169,32 @@ impl Points {
         Points { spans, untimed, ..self.clone() }
     }
 
+    /// The batches of their body, if it has been gathered.
+    pub fn gathering(&self) -> Option<&Arc<Gathering>> {
+        self.envelope.gathering.as_ref()
+    }
+
+    /// Which of those has the one at this place.
+    pub fn batch_of(&self, at: usize) -> usize {
+        self.gathering().map_or(0, |it| it.batch_at(self.spans[at].start))
+    }
+
+    /// Those that lie in this part of their body.
+    pub fn within(&self, part: &Range<usize>) -> Points {
+        let place = |byte| self.spans.partition_point(|it| (it.start as usize) < byte);
+        let spans = Arc::new(self.spans[place(part.start)..place(part.end)].to_vec());
+        Points { spans, ..self.clone() }.filter(|_| true)
+    }
+
+    /// What [`Envelope::time`] gives for the one at this place, whose batch may have a time of its own.
+    fn time(&self, at: usize, timestamp: Option<i64>) -> Result<(i64, Option<i16>), Flaw> {
+        let gathering = self.gathering().filter(|_| timestamp.is_none());
+        match gathering.and_then(|it| it.batches[self.batch_of(at)].1.arrived_nanos) {
+            Some(nanos) => Ok((nanos.div_euclid(1_000), None)),
+            None => self.envelope.time(timestamp),
+        }
+    }
+
     /// When they arrived, by the store's clock.
     pub fn received_micros(&self) -> i64 {
         self.envelope.now_micros
@@ -221,6 +249,7 @@ mod tests {
             precision: Precision::Second,
             now_micros: 0,
             arrived_micros: None,
+            gathering: None,
         };
         let (tables, _) = survey(body, &envelope, false).unwrap();
         let expected = blake3::hash(b"\0a x=1 1\na x=2 2\na x=3 3\na x=5 5\na x=6 6\n");
