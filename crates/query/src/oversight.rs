@@ -13,7 +13,7 @@ use apiary_bucket::{Bucket, Env, Moment, Watched};
 use apiary_exec::error::{Error, ErrorKind, Result};
 use apiary_exec::runtime::Rows;
 use apiary_swarm::jobs::{JobState, Jobs};
-use apiary_swarm::running::{Measure, READERS_PREFIX, Register, Registration};
+use apiary_swarm::running::{Measure, READERS_PREFIX, Register, Registration, Viewer};
 use apiary_table::{Overseer, Standing, Tables, overseen};
 use futures::StreamExt;
 use futures::future::{OptionFuture, poll_fn};
@@ -43,7 +43,7 @@ struct Oversight {
     controls: Controls,
     client: Client,
     query_id: Option<String>,
-    token: Option<String>,
+    viewer: Viewer,
     limits: Limits,
     began: Moment,
     registration: Registration,
@@ -138,7 +138,7 @@ impl Controls {
         let this = Arc::new(Oversight {
             client: client.clone(),
             query_id,
-            token: viewer.token.clone(),
+            viewer: viewer.clone(),
             limits: *limits,
             began: self.bucket.env().now(),
             registration,
@@ -267,7 +267,7 @@ impl Oversight {
         self.drop_rows();
         let is_shared = self.is_id_shared().await;
         if let Some(job) = self.client.job().filter(|_| !is_shared) {
-            self.env().timeout(CANCEL_PATIENCE, job.cancel()).await;
+            self.env().timeout(CANCEL_PATIENCE, job.cancel(&self.viewer)).await;
         }
         let (verdict, ending) = self.bar_other_attempts(cause, is_shared).await;
         self.registration.end(ending);
@@ -280,13 +280,13 @@ impl Oversight {
             }
         }
         if let Some((jobs, id)) = self.controls.jobs.as_ref().zip(self.query_id.as_ref()) {
-            jobs.cancel(id).await.ok();
+            jobs.on_behalf_of(&self.viewer).cancel(id).await.ok();
         }
     }
 
     /// Whether another token is known to have a statement under its id, which is not this one's to stop.
     async fn is_id_shared(&self) -> bool {
-        let (Some(id), Some(token)) = (&self.query_id, &self.token) else { return false };
+        let (Some(id), Some(token)) = (&self.query_id, &self.viewer.token) else { return false };
         let is_shared = self.controls.register.is_shared(id, Some(token));
         matches!(self.env().timeout(CANCEL_PATIENCE, is_shared).await, Some(Ok(true)))
     }
@@ -299,7 +299,14 @@ impl Oversight {
         };
         let barred = match is_shared {
             true => Err("another token has sent it too".to_owned()),
-            false => self.controls.tables.bar(id).await.map_err(|error| error.to_string()),
+            false => {
+                self.controls.tables.bar(id, &self.viewer).await.map_err(|error| error.to_string())
+            }
+        };
+        let undecided = |why: &str| {
+            let message =
+                format!("{cause}, but another attempt under its id may be applied: {why}");
+            (Error::new(ErrorKind::Unavailable, message), JobState::Failed)
         };
         match barred {
             Ok(Some(Standing::Done)) => {
@@ -307,17 +314,18 @@ impl Oversight {
                     "it has been applied already; send it again with its id for the answer";
                 (Error::new(ErrorKind::Unavailable, message), JobState::Succeeded)
             }
+            Ok(Some(Standing::Undecided)) => undecided("another token sent it first"),
             Ok(_) => (cause, JobState::Cancelled),
-            Err(why) => {
-                let message =
-                    format!("{cause}, but another attempt under its id may be applied: {why}");
-                (Error::new(ErrorKind::Unavailable, message), JobState::Failed)
-            }
+            Err(why) => undecided(&why),
         }
     }
 }
 
 impl Overseer for Oversight {
+    fn token(&self) -> Option<String> {
+        self.viewer.token.clone()
+    }
+
     fn allows_commit(&self) -> bool {
         // A query may finish what a dead writer has left, and can be stopped all the same.
         if !self.client.is_of_a_write() {

@@ -6,6 +6,7 @@
 use apiary_exec::error::Result;
 use apiary_swarm::NodeState;
 use apiary_swarm::jobs::{JobState, Jobs, Progress};
+use apiary_swarm::running::Viewer;
 use apiary_table::{Standing, Tables};
 
 /// How the statement with this `id` stands, if any node knows of it.
@@ -17,13 +18,18 @@ pub async fn progress(jobs: &Jobs, tables: &Tables, id: &str) -> Result<Option<P
     }))
 }
 
-/// Cancels the statement with this `id` unless it is over, and says how it stands.
-pub async fn cancel(jobs: &Jobs, tables: &Tables, id: &str) -> Result<Option<Progress>> {
+/// Cancels the statement with this `id` unless it is over or not `viewer`'s, and says how it stands.
+pub async fn cancel(
+    jobs: &Jobs,
+    tables: &Tables,
+    id: &str,
+    viewer: &Viewer,
+) -> Result<Option<Progress>> {
     let before = tables.standing(id).await?;
-    let Some(progress) = jobs.cancel(id).await? else { return Ok(None) };
+    let Some(progress) = jobs.on_behalf_of(viewer).cancel(id).await? else { return Ok(None) };
     let standing = match before {
         // A write may have begun since its id was found to be unknown, and only the ledger can stop it.
-        None | Some(Standing::Undecided) => tables.cancel(id).await?.or(before),
+        None | Some(Standing::Undecided) => tables.cancel(id, viewer).await?.or(before),
         Some(Standing::Done | Standing::Refused | Standing::Cancelled) => before,
     };
     Ok(Some(match standing {

@@ -117,6 +117,36 @@ class Running(unittest.TestCase):
         self.assertRaises(TimeoutError, annas.result, 3)
         self.assertEqual(http(ANNA, f"queries/{row['id']}", method="DELETE")[1]["state"], "cancelled")
 
+    def test_a_statement_that_is_not_listed_is_no_other_tokens_to_read_or_cancel(self) -> None:
+        sent = self.begin(http, ANNA, "sql", {"sql": FORGOTTEN_CONDITION, "query_id": "young"}, None, 0)
+        while (answer := http(BEN, "queries/young"))[0] == 404:
+            time.sleep(0.02)
+        self.assertEqual((answer[1]["statement"], http(BEN, "queries/young", method="DELETE")[0]), ("", 403))
+        self.assertEqual(http(ANNA, "queries/young", method="DELETE")[1]["state"], "cancelled")
+        self.assertEqual(sent.result()[1]["error"]["code"], "cancelled")
+        failing = "SELECT CAST('secret' || n AS INT) FROM t"
+        self.assertEqual(http(ANNA, "sql", {"sql": failing, "query_id": "over"})[0], 400)
+        for query_id, text in ("young", FORGOTTEN_CONDITION), ("over", failing):
+            for secret, shown in (BEN, ""), (ANNA, text), (ADMIN, text):
+                self.assertEqual(http(secret, f"queries/{query_id}")[1]["statement"], shown)
+        self.assertNotIn("secret", str(http(BEN, "queries/over")))
+
+    def test_using_the_id_of_an_unlisted_statement_gives_no_right_to_cancel_it(self) -> None:
+        carl, dora = (token("create", name, "--scope", "write") for name in ("carl", "dora"))
+        for secret in carl, dora:
+            eventually(lambda secret=secret: all(http(secret, "access", node=it)[0] == 200 for it in (0, 1)))
+        for query_id, sql in ("read", ENDLESS), ("write", f"INSERT INTO t SELECT ({ENDLESS}), 0"):
+            sent = self.begin(http, carl, "sql", {"sql": sql, "query_id": query_id}, None, 0)
+            while http(dora, f"queries/{query_id}")[0] == 404:
+                time.sleep(0.02)
+            doras = self.begin(http, dora, "sql", {"sql": sql, "query_id": query_id})
+            while not doras.done():
+                http(dora, f"queries/{query_id}", method="DELETE")
+            self.assertRaises(TimeoutError, sent.result, 3)
+            [row] = listed()
+            self.assertEqual(http(carl, f"queries/{row['id']}", method="DELETE")[1]["state"], "cancelled")
+            self.assertEqual(sent.result()[1]["error"]["code"], "cancelled")
+
     def test_just_the_rows_of_the_answer_are_cancelled(self) -> None:
         with log_in(ANNA) as anna, log_in(BEN) as ben, log_in(ADMIN, 1) as admin:
             annas = self.begin(anna.execute, ENDLESS)

@@ -7,7 +7,7 @@ use super::job::Outcome;
 use super::view::View;
 use super::worker::Worker;
 use super::{Error, Handle, Results};
-use crate::running::Measure;
+use crate::running::{Measure, Viewer};
 
 /// Watches a job without waiting for it, or keeping it wanted.
 #[derive(Clone)]
@@ -36,9 +36,9 @@ impl Gauge {
             && self.worker.board.postings().contains_key(&self.view.job.key())
     }
 
-    /// Ends the job on every node, unless its tasks have ended.
-    pub async fn cancel(&self) -> Result<(), Error> {
-        if self.view.verdict().is_none() {
+    /// Ends the job on every node, unless its tasks have ended or `viewer` has only joined it.
+    pub async fn cancel(&self, viewer: &Viewer) -> Result<(), Error> {
+        if self.view.verdict().is_none() && viewer.owns_work_of(self.view.job.token.as_deref()) {
             self.worker.end(&self.view.job, Outcome::Cancelled).await?;
         }
         Ok(())

@@ -183,6 +183,9 @@ pub(super) struct Job {
     pub(super) is_joinable: bool,
     pub(super) kind: Kind,
     pub(super) statement: String,
+    /// The name of the token that sent it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(super) token: Option<String>,
     /// The node that submitted it, which has no duties.
     pub(super) taker: NodeId,
     /// How long nodes could take to notice it, which is how long their tasks are kept for them.
@@ -225,6 +228,7 @@ impl Job {
             is_joinable: false,
             kind,
             statement,
+            token: None,
             taker,
             waking_ms,
             inputs,

@@ -5,7 +5,7 @@
 //! asks again and it runs again.
 //!
 //! Several nodes may have work with one id, and its note names only the latest. So a cancel also marks the note,
-//! which all of them watch.
+//! which all of them watch. Unless an admin makes it, the mark is only for the work of one token.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -19,6 +19,7 @@ use super::job::Outcome;
 use super::keys::JobKey;
 use super::worker::Worker;
 use super::{Failure, Progress, long_statement};
+use crate::running::Viewer;
 use crate::{NodeId, NodeState};
 
 const NOTE_AFTER: Duration = Duration::from_millis(300);
@@ -31,6 +32,9 @@ const MOST_STATEMENT_CHARS: usize = 1_000;
 pub(super) struct Note {
     pub(super) id: String,
     pub(super) statement: String,
+    /// The name of the token that sent it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(super) token: Option<String>,
     pub(super) node: NodeId,
     nonce: u64,
     /// Where its hints as a [long statement](long_statement) are.
@@ -40,14 +44,24 @@ pub(super) struct Note {
     began_ms: i64,
     /// When the id was cancelled. The time keeps a mark that lands late from ending later work.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub(super) cancelled_ms: Option<i64>,
+    cancelled_ms: Option<i64>,
+    /// The only token for which that holds, if not for all.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    cancelled_for: Option<String>,
 }
 
 impl Note {
-    /// Cancels the attempt that this names, and any others with its id.
-    async fn cancel_all(&self, bucket: &Bucket) -> Result<()> {
+    pub(super) fn cancelled_ms_for(&self, token: Option<&str>) -> Option<i64> {
+        self.cancelled_ms
+            .filter(|_| self.cancelled_for.as_deref().is_none_or(|it| Some(it) == token))
+    }
+
+    /// Cancels the attempt that this names, and any others with its id that `viewer` owns.
+    async fn cancel_all(&self, bucket: &Bucket, viewer: &Viewer) -> Result<()> {
+        let cancelled_for = viewer.only_token().map(str::to_owned);
         let cancelled_ms = Some(bucket.store_time().timestamp_millis());
-        let (key, marked) = (JobKey::of(&self.id).note(), Note { cancelled_ms, ..self.clone() });
+        let (key, marked) =
+            (JobKey::of(&self.id).note(), Note { cancelled_ms, cancelled_for, ..self.clone() });
         let end_key = self.end_key();
         futures::try_join!(
             Outcome::Cancelled.write(bucket, &end_key),
@@ -99,7 +113,8 @@ impl Entry {
                 self.end(outcome);
                 return Ok(());
             }
-            if latest.is_ok_and(|it| it.and_then(|it| it.cancelled_ms) >= Some(note.began_ms)) {
+            let cancelled_ms = |it: Note| it.cancelled_ms_for(note.token.as_deref());
+            if latest.is_ok_and(|it| it.and_then(cancelled_ms) >= Some(note.began_ms)) {
                 self.end(Outcome::Cancelled);
             }
         }
@@ -156,15 +171,17 @@ impl LocalJobs {
 }
 
 impl Worker {
-    pub(super) fn start_local(&self, id: &str, statement: &str) -> LocalJob {
+    pub(super) fn start_local(&self, id: &str, statement: &str, token: Option<String>) -> LocalJob {
         let note = Note {
             id: id.to_owned(),
             statement: statement.chars().take(MOST_STATEMENT_CHARS).collect(),
+            token,
             node: self.member.lease().node(),
             nonce: self.env().random_u64(),
             hints: Some(long_statement::key_of(id, statement)),
             began_ms: self.bucket().store_time().timestamp_millis(),
             cancelled_ms: None,
+            cancelled_for: None,
         };
         let entry = Arc::new(Entry { note, outcome: Watched::default() });
         let mut latest = self.local.0.lock();
@@ -176,9 +193,20 @@ impl Worker {
     }
 
     /// How the local work with this id stands, on whichever node; after cancelling it, if `cancel`.
-    pub(super) async fn local_progress(&self, id: &str, cancel: bool) -> Result<Option<Progress>> {
-        let (bucket, ours) = (self.bucket(), self.local.with_id(id));
-        let noted = bucket.get_hint::<Note>(&JobKey::of(id).note()).await?;
+    /// Work that `viewer` does not own is never cancelled, and is told of only if it owns none.
+    pub(super) async fn local_progress(
+        &self,
+        id: &str,
+        cancel: bool,
+        viewer: &Viewer,
+    ) -> Result<Option<Progress>> {
+        let (bucket, mut ours) = (self.bucket(), self.local.with_id(id));
+        let mut noted = bucket.get_hint::<Note>(&JobKey::of(id).note()).await?;
+        let owns = |note: &Note| viewer.owns_work_of(note.token.as_deref());
+        let owns_any = ours.iter().map(|it| &it.note).chain(&noted).any(owns);
+        ours.retain(|it| !owns_any || owns(&it.note));
+        noted.take_if(|it| owns_any && !owns(it));
+        let cancel = cancel && owns_any;
         let is_latest = |entry: &&Arc<Entry>| {
             let ours = &entry.note;
             noted.as_ref().is_none_or(|it| it.node == ours.node || it.began_ms <= ours.began_ms)
@@ -192,7 +220,7 @@ impl Worker {
         };
         if cancel && outcome == Some(Outcome::Cancelled) {
             ours.iter().for_each(|entry| drop(entry.end(Outcome::Cancelled)));
-            noted.as_ref().unwrap_or(note).cancel_all(bucket).await?;
+            noted.as_ref().unwrap_or(note).cancel_all(bucket, viewer).await?;
         }
         // An attempt whose client has merely hung up does not undo an answer that this node gave.
         let is_hung_up =

@@ -90,6 +90,7 @@ use self::participant_set::ParticipantSet;
 use self::view::View;
 use self::worker::Worker;
 use crate::membership::fence::Fencer;
+use crate::running::Viewer;
 use crate::{Member, Node, NodeId};
 
 pub use self::budget::PROMISE;
@@ -307,6 +308,8 @@ pub enum Error {
 #[derive(Clone)]
 pub struct Jobs {
     worker: Arc<Worker>,
+    /// For whom it acts.
+    viewer: Viewer,
     _stop: Arc<(Task<()>, DropGuard)>,
 }
 
@@ -324,7 +327,12 @@ impl Jobs {
         runners: BTreeMap<Kind, Arc<dyn Runner>>,
     ) -> Jobs {
         let (worker, stop) = Worker::start(member, task_permits, runners);
-        Jobs { worker, _stop: Arc::new(stop) }
+        Jobs { worker, viewer: Viewer::NODE, _stop: Arc::new(stop) }
+    }
+
+    /// The same for a client. What it begins is recorded as its token's, and it cancels only what it owns.
+    pub fn on_behalf_of(&self, viewer: &Viewer) -> Jobs {
+        Jobs { viewer: viewer.clone(), ..self.clone() }
     }
 
     /// The nodes that a job is placed on: all of this build that are on call, but for any that are resting.
@@ -398,6 +406,7 @@ impl Jobs {
         };
         let mut ours = env.compute(ours).await;
         ours.is_joinable = is_joinable;
+        ours.token.clone_from(&self.viewer.token);
 
         // Both writes go out together, since a node that finds a posting first waits for its job.
         let write = async {
@@ -443,13 +452,13 @@ impl Jobs {
 
     /// Lets any node follow and cancel work that this node does by itself.
     pub fn start_local(&self, id: &str, statement: &str) -> LocalJob {
-        self.worker.start_local(id, statement)
+        self.worker.start_local(id, statement, self.viewer.token.clone())
     }
 
     /// When such work with this id was cancelled, unless more has begun since.
     pub async fn last_cancel_ms(&self, id: &str) -> Result<Option<i64>, Error> {
         let note = self.worker.bucket().get_hint::<local::Note>(&JobKey::of(id).note()).await?;
-        Ok(note.and_then(|note| note.cancelled_ms))
+        Ok(note.and_then(|note| note.cancelled_ms_for(self.viewer.token.as_deref())))
     }
 
     /// Records that the client of this node's latest work with this id has had its answer from another node's.
@@ -493,6 +502,7 @@ impl Jobs {
         let Some((mut progress, unanswered)) = latest else { return Ok(None) };
         if let Some(view) = unanswered {
             let (bucket, job) = (self.worker.bucket(), &view.job);
+            let cancel = cancel && self.viewer.owns_work_of(job.token.as_deref());
             let mut outcome = last_step::standing(bucket, job, cancel).await?;
             if cancel && outcome.is_none() {
                 let slot = job.key().last_step(job.nonce);
@@ -511,12 +521,13 @@ impl Jobs {
     ) -> Result<Option<(Progress, Option<Arc<View>>)>, Error> {
         let view = match self.worker.find(self.worker.key_of(id)).await? {
             Some(view) => Some(view),
-            None => match self.worker.local_progress(id, cancel).await? {
+            None => match self.worker.local_progress(id, cancel, &self.viewer).await? {
                 Some(progress) => return Ok(Some((progress, None))),
                 None => self.load_from_another_build(id).await?,
             },
         };
         let Some(view) = view else { return Ok(None) };
+        let cancel = cancel && self.viewer.owns_work_of(view.job.token.as_deref());
         if cancel && Progress::read(&view).await?.state == JobState::Running {
             let (job, bucket) = (&view.job, self.worker.bucket());
             // The last task may end meanwhile, so the cancel must first win the slot that the answer needs.

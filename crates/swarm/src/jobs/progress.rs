@@ -20,6 +20,9 @@ pub struct Progress {
     pub id: String,
     /// What was asked.
     pub statement: String,
+    /// The name of the token that asked it.
+    #[serde(skip)]
+    pub token: Option<String>,
     /// The node that it was sent to.
     pub node: NodeId,
     /// Whether that node kept it to itself.
@@ -104,7 +107,8 @@ impl JobState {
 impl Progress {
     /// Work that one node does by itself is shown as a single task.
     pub(super) fn of_local(note: Note, outcome: Option<Outcome>) -> Progress {
-        let (Note { id, statement, node, .. }, (state, failure)) = (note, JobState::of(outcome));
+        let (Note { id, statement, token, node, .. }, (state, failure)) =
+            (note, JobState::of(outcome));
         let (task, attempt) = match state {
             JobState::Running => (TaskStatus::Running, AttemptState::Running),
             JobState::Succeeded => (TaskStatus::Done, AttemptState::Won),
@@ -127,7 +131,7 @@ impl Progress {
             attempts,
         }];
         let stages = vec![StageProgress { inputs: Vec::new(), tasks }];
-        Progress { id, statement, node, local: true, state, failure, stages }
+        Progress { id, statement, token, node, local: true, state, failure, stages }
     }
 
     pub(super) async fn read(view: &View) -> Result<Progress> {
@@ -149,6 +153,7 @@ impl Progress {
         Ok(Progress {
             id: job.id().to_owned(),
             statement: job.statement.clone(),
+            token: job.token.clone(),
             node: job.taker,
             local: false,
             state,

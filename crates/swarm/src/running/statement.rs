@@ -70,12 +70,25 @@ pub struct Viewer {
 }
 
 impl Viewer {
+    /// The node itself.
+    pub const NODE: Viewer = Viewer { token: None, is_admin: true };
+
     /// Whether it may read the text of `statement`, and stop it.
     pub fn owns(&self, statement: &Statement) -> bool {
-        self.is_admin || self.token.is_some() && self.token == statement.token
+        self.owns_work_of(statement.token.as_deref())
     }
 
-    /// As much of `statement` as it may see. Whoever knows a `query_id` can ask for its text, so that is hidden too.
+    /// The same for whatever the token of this name has sent.
+    pub fn owns_work_of(&self, token: Option<&str>) -> bool {
+        self.is_admin || token.is_some() && self.token.as_deref() == token
+    }
+
+    /// The only token whose work it may stop, unless it may stop any.
+    pub fn only_token(&self) -> Option<&str> {
+        (!self.is_admin).then(|| self.token.as_deref().unwrap_or_default())
+    }
+
+    /// As much of `statement` as it may see.
     pub fn view_of(&self, statement: Statement) -> Statement {
         if !self.owns(&statement) {
             return Statement { query_id: None, sql: None, ..statement };

@@ -10,6 +10,9 @@ tokio::task_local! {
 
 /// Whoever may stop a statement, by dropping it while none of its commit requests can be applied.
 pub trait Overseer: Send + Sync {
+    /// The name of the token that sent the statement.
+    fn token(&self) -> Option<String>;
+
     /// Whether a commit request may be sent. If so, it counts from now on as one that can be applied.
     fn allows_commit(&self) -> bool;
 
@@ -33,6 +36,11 @@ pub(crate) async fn leave_to_commit() {
     if OVERSEER.try_with(|it| it.allows_commit()) == Ok(false) {
         std::future::pending().await
     }
+}
+
+/// The name of the token that sent this task's statement.
+pub(crate) fn token() -> Option<String> {
+    OVERSEER.try_with(|it| it.token()).ok()?
 }
 
 /// Tells the overseer that the statement is about to read these `files`.

@@ -30,6 +30,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use apiary_bucket::{Claim, checksum};
 use apiary_swarm::STATEMENTS;
+use apiary_swarm::running::Viewer;
 use chrono::{DateTime, TimeDelta, Utc};
 use serde::{Deserialize, Serialize};
 use uuid::Uuid;
@@ -38,6 +39,7 @@ use super::lookup::Lookup;
 use super::runs::forgotten_until;
 use super::{IdempotencyKey, Key, KeyName, UsedKey, digest, notes};
 use crate::commit::commit_request::Request;
+use crate::commit::overseer;
 use crate::ledger::Care;
 use crate::ledger::Outcome;
 use crate::table::Table;
@@ -126,6 +128,9 @@ struct Record {
     /// It was taken as for a query, by a statement that was stopped. That may have been a write.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     was_stopped: bool,
+    /// The name of the token that made the first attempt at a write.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    token: Option<String>,
     /// Only for a transaction.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     transcript: Option<Transcript>,
@@ -261,6 +266,7 @@ impl Tables {
             at_ms: Some(table.ledger.bucket.store_time().timestamp_millis()),
             is_query: false,
             was_stopped: false,
+            token: overseer::token(),
             transcript: transcript.clone(),
         };
         let bound = table.bind(key, ours).await?;
@@ -346,9 +352,9 @@ impl Tables {
     }
 
     /// As [`Tables::cancel`], and also bars a write that has yet to claim this id.
-    pub async fn bar(&self, query_id: &str) -> Result<Option<Standing>> {
+    pub async fn bar(&self, query_id: &str, viewer: &Viewer) -> Result<Option<Standing>> {
         match self.take_id(query_id, true).await {
-            Err(Error::KeyReused) => self.cancel(query_id).await,
+            Err(Error::KeyReused) => self.cancel(query_id, viewer).await,
             taken => taken.map(|()| None),
         }
     }
@@ -366,6 +372,7 @@ impl Tables {
             at_ms: Some(bucket.store_time().timestamp_millis()),
             is_query: true,
             was_stopped,
+            token: None,
             transcript: None,
         };
         let slot = slot_of(key.name);
@@ -377,13 +384,16 @@ impl Tables {
 
     /// How the statement with this id stands, if the id is of one that has begun to run.
     pub async fn standing(&self, query_id: &str) -> Result<Option<Standing>> {
-        let Some((table, key)) = self.bound_to(query_id).await? else { return Ok(None) };
+        let Some((table, key, _)) = self.bound_to(query_id).await? else { return Ok(None) };
         self.table(&table).standing(key).await.map(Some)
     }
 
-    /// Bars the statement with this id, unless it has come to an end, and says how it then stands.
-    pub async fn cancel(&self, query_id: &str) -> Result<Option<Standing>> {
-        let Some((table, key)) = self.bound_to(query_id).await? else { return Ok(None) };
+    /// Bars the statement with this id, unless it has come to an end or is not `viewer`'s, and says how it then stands.
+    pub async fn cancel(&self, query_id: &str, viewer: &Viewer) -> Result<Option<Standing>> {
+        let Some((table, key, token)) = self.bound_to(query_id).await? else { return Ok(None) };
+        if !viewer.owns_work_of(token.as_deref()) {
+            return self.table(&table).standing(key).await.map(Some);
+        }
         let (table, request) = (self.table(&table), Request::only_using(cancellation_of(key)));
         let decision = table.writer().await?.submit(request).await?;
         match decision.outcome {
@@ -395,10 +405,10 @@ impl Tables {
         }
     }
 
-    /// The table and the key of the statement with this id, if it may run.
-    async fn bound_to(&self, query_id: &str) -> Result<Option<(TableName, Key)>> {
+    /// The table, the key and the token of the statement with this id, if it may run.
+    async fn bound_to(&self, query_id: &str) -> Result<Option<(TableName, Key, Option<String>)>> {
         let record = self.record_of(query_id).await?.filter(|(it, _)| it.binding.may_run);
-        Ok(record.and_then(|(record, key)| Some((record.name?, key))))
+        Ok(record.and_then(|(record, key)| Some((record.name?, key, record.token))))
     }
 
     /// The first table of the write with this id, its key, and what its first attempt has left for later ones.

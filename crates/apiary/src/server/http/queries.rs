@@ -84,7 +84,7 @@ pub(super) async fn progress(
         return Ok(Json(Report::of_listed(listed, &viewer)));
     }
     for in_swarm in ids_to_try(&id, pass.scope) {
-        if let Some(progress) = apiary_query::progress(&node.jobs, &node.tables, &in_swarm).await? {
+        if let Some(progress) = progress_of(&node, &in_swarm, &viewer).await? {
             let listed = sending_of(&node, &progress, &viewer).await?;
             return Ok(Json(Report::new(Progress { id, ..progress }, listed, &viewer)));
         }
@@ -103,25 +103,23 @@ pub(super) async fn cancel(
     }
     for in_swarm in ids_to_try(&id, pass.scope) {
         if !viewer.is_admin {
-            let progress = apiary_query::progress(&node.jobs, &node.tables, &in_swarm).await?;
-            let Some(progress) = progress else { continue };
-            // In this order, since a write has its standing before it can be found.
-            if pass.scope == Scope::Read
-                && in_swarm == id
-                && node.tables.standing(&id).await?.is_some()
+            let Some(progress) = progress_of(&node, &in_swarm, &viewer).await? else { continue };
+            let is_own = viewer.owns_work_of(progress.token.as_deref());
+            // Sending another token's id gives no right to that token's statement.
+            let listed = sending_of(&node, &progress, &viewer).await?;
+            if let Some(listed) = listed.filter(|it| viewer.owns(it))
+                && (!is_own
+                    || node.engine.register().is_shared(&in_swarm, viewer.token.as_deref()).await?)
             {
-                pass.scope.require(Scope::Write)?;
-            }
-            if let Some(listed) = sending_of(&node, &progress, &viewer).await? {
-                check_owner(&listed, &viewer)?;
-                // Sending another token's id gives no right to that token's statement.
-                if node.engine.register().is_shared(&in_swarm, viewer.token.as_deref()).await? {
-                    let Report { progress, .. } = stop(&node, listed, &viewer).await?;
-                    return Ok(Json(Report::new(Progress { id, ..progress }, None, &viewer)));
-                }
+                let Report { progress, .. } = stop(&node, listed, &viewer).await?;
+                return Ok(Json(Report::new(Progress { id, ..progress }, None, &viewer)));
+            } else if !is_own {
+                return Err(not_yours());
             }
         }
-        if let Some(progress) = apiary_query::cancel(&node.jobs, &node.tables, &in_swarm).await? {
+        if let Some(progress) =
+            apiary_query::cancel(&node.jobs, &node.tables, &in_swarm, &viewer).await?
+        {
             return Ok(Json(Report::new(Progress { id, ..progress }, None, &viewer)));
         }
     }
@@ -129,7 +127,7 @@ pub(super) async fn cancel(
 }
 
 async fn stop(node: &Node, listed: Statement, viewer: &Viewer) -> Result<Report, ApiError> {
-    check_owner(&listed, viewer)?;
+    viewer.owns(&listed).then_some(()).ok_or_else(not_yours)?;
     let after = node.engine.register().stop(listed.id).await?;
     match after.ok_or_else(|| ApiError::new(Code::NotFound, "it is no longer running"))? {
         Statement { state: JobState::Running, .. } => {
@@ -140,8 +138,12 @@ async fn stop(node: &Node, listed: Statement, viewer: &Viewer) -> Result<Report,
     }
 }
 
-fn check_owner(listed: &Statement, viewer: &Viewer) -> Result<(), ApiError> {
-    viewer.owns(listed).then_some(()).ok_or(ApiError::new(Code::Forbidden, Statement::NOT_YOURS))
+fn not_yours() -> ApiError {
+    ApiError::new(Code::Forbidden, Statement::NOT_YOURS)
+}
+
+async fn progress_of(node: &Node, id: &str, viewer: &Viewer) -> Result<Option<Progress>, ApiError> {
+    Ok(apiary_query::progress(&node.jobs.on_behalf_of(viewer), &node.tables, id).await?)
 }
 
 /// The statement that the swarm lists under `id`.
@@ -167,13 +169,14 @@ async fn sending_of(
 
 impl Report {
     fn new(progress: Progress, listed: Option<Statement>, viewer: &Viewer) -> Report {
-        let statement = match listed.as_ref().is_none_or(|it| viewer.owns(it)) {
-            true => Statement::without_secrets(&progress.statement),
-            false => String::new(),
+        // A failure may quote the text.
+        let (statement, failure) = match viewer.owns_work_of(progress.token.as_deref()) {
+            true => (Statement::without_secrets(&progress.statement), progress.failure),
+            false => (String::new(), progress.failure.map(|_| "it is another token's".to_owned())),
         };
         let (seconds, measure) = listed.map(|it| (it.seconds, it.measure)).unzip();
         let (part_done, read_bytes) = measure.map(|it| (it.progress, it.read_bytes)).unzip();
-        let progress = Progress { statement, ..progress };
+        let progress = Progress { statement, failure, ..progress };
         Report { progress, seconds, part_done: part_done.flatten(), read_bytes }
     }
 
@@ -181,6 +184,7 @@ impl Report {
         let progress = Progress {
             id: listed.id.to_string(),
             statement: listed.sql.clone().unwrap_or_default(),
+            token: listed.token.clone(),
             node: listed.id.node,
             local: !listed.measure.is_spread,
             state: listed.state,

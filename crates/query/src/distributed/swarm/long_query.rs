@@ -10,7 +10,7 @@ use std::time::Duration;
 use apiary_bucket::Env;
 use apiary_exec::error::{ErrorKind, Result};
 use apiary_exec::runtime::rewrites::Rewrites;
-use apiary_swarm::jobs::{self, Earlier, LongStatement, Working};
+use apiary_swarm::jobs::{self, Earlier, Jobs, LongStatement, Working};
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 
@@ -25,6 +25,7 @@ const LOOK_EVERY: Duration = Duration::from_secs(1);
 /// One client's sending of a statement with an id, which may turn out to be such a query.
 pub(crate) struct LongQuery {
     swarm: Arc<Swarm>,
+    jobs: Jobs,
     hints: LongStatement,
     id: String,
     identity: String,
@@ -46,6 +47,7 @@ impl LongQuery {
     pub(crate) fn of(swarm: &Arc<Swarm>, request: &Request) -> Option<Arc<LongQuery>> {
         Some(Arc::new(LongQuery {
             swarm: Arc::clone(swarm),
+            jobs: swarm.jobs_for(request),
             hints: swarm.long_statement(request)?,
             id: request.query_id.clone()?,
             identity: request.identity().into_owned(),
@@ -73,7 +75,7 @@ impl LongQuery {
         &self,
         mut earlier: Option<Earlier<Kept>>,
     ) -> Option<Result<Answer>> {
-        let (asked, last_cancel) = (self.env().now(), || self.swarm.jobs.last_cancel_ms(&self.id));
+        let (asked, last_cancel) = (self.env().now(), || self.jobs.last_cancel_ms(&self.id));
         let is_running = matches!(earlier, Some(Earlier::Running(_)));
         let before = if is_running { last_cancel().await.ok() } else { None };
         while matches!(earlier, Some(Earlier::Running(_))) && self.env().since(asked) < HEAD_START {

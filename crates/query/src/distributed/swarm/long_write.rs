@@ -62,7 +62,7 @@ impl Swarm {
             write.earlier_attempt().await?;
             self.tables.standing(id).await.ok()?.filter(|&it| it != Standing::Undecided)
         };
-        let job = self.jobs.start_local(id, &request.identity());
+        let job = self.jobs_for(request).start_local(id, &request.identity());
         tokio::select! {
             biased;
             outcome = step(&job, work) => outcome.inspect(|_| job.succeed()),

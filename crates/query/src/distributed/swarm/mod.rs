@@ -26,6 +26,7 @@ use apiary_bucket::Task;
 use apiary_swarm::jobs::{
     self, Handle, Input, Jobs, Kind, LastStep, LocalJob, Notice, Runner, Spec,
 };
+use apiary_swarm::running::Viewer;
 use apiary_swarm::{Member, Node};
 use apiary_table::{AsOf, TableName, Tables, Version};
 use arrow::datatypes::SchemaRef;
@@ -199,6 +200,11 @@ impl Swarm {
         }
     }
 
+    /// The jobs, as the sender of `request` may use them.
+    fn jobs_for(&self, request: &Request) -> Jobs {
+        self.jobs.on_behalf_of(request.sender.as_ref().map_or(&Viewer::NODE, |it| &it.viewer))
+    }
+
     /// Whether no other node is known.
     pub(crate) fn is_alone(&self) -> bool {
         self.member.roster().alive().nth(1).is_none()
@@ -259,7 +265,7 @@ impl Swarm {
             (catalog.versions(), query.schema(), permit.client().clone());
         let candidate =
             Candidate { query: query.query.clone(), force: self.spreading == Spreading::Always };
-        let mut notice = self.jobs.notice(request.query_id.as_deref());
+        let mut notice = self.jobs_for(request).notice(request.query_id.as_deref());
         let before_posting = before_posting.shared();
         let staged = match self.spreading != Spreading::Never && rewrites.allows(Rewrite::Stages) {
             true => {
@@ -319,7 +325,9 @@ impl Swarm {
         rows: impl Future<Output = Result<Rows>>,
     ) -> Result<Rows> {
         match &request.query_id {
-            Some(id) => in_the_open(self.jobs.start_local(id, &request.identity()), rows).await,
+            Some(id) => {
+                in_the_open(self.jobs_for(request).start_local(id, &request.identity()), rows).await
+            }
             None => rows.await,
         }
     }
