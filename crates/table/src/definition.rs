@@ -19,6 +19,7 @@ use uuid::Uuid;
 pub use self::column_changes::ColumnChange;
 pub(crate) use self::column_changes::Conversion;
 pub(crate) use self::first_columns::FirstColumns;
+pub(crate) use self::lineage::Ancestors;
 pub(crate) use self::lineage::Branches;
 pub use self::lineage::Provenance;
 use crate::delta::actions::{Format, Metadata};
@@ -27,7 +28,7 @@ use crate::length_of_time::length_of_time;
 use crate::line_names::OlderRows;
 use crate::materialized::expired_keys::Companion;
 use crate::materialized::{Expiries, MISSING_ROWS, Step};
-use crate::{AlertState, Error, LineNames, Result, Version, View};
+use crate::{AlertState, Error, LineNames, Result, TableName, Version, View};
 
 /// The most columns that a table can have.
 pub const MOST_COLUMNS: usize = 1_024;
@@ -215,6 +216,9 @@ pub struct Alteration {
     alert_state: Option<Box<AlertState>>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     expiry: Option<Box<Step>>,
+    /// The table's name, and those whose rows it has been given. Only a transaction holds this.
+    #[serde(skip)]
+    ancestors: Option<(TableName, Ancestors)>,
 }
 
 /// A primary key that is to be added to a table.
@@ -229,6 +233,10 @@ impl Alteration {
     /// Gives an alert its `next` state. It fails unless the alert is still at the revision before that.
     pub fn of_alert(next: AlertState) -> Alteration {
         Alteration { alert_state: Some(Box::new(next)), ..Alteration::default() }
+    }
+
+    pub(crate) fn of_ancestors(name: TableName, more: Ancestors) -> Alteration {
+        Alteration { ancestors: Some((name, more)), ..Alteration::default() }
     }
 
     pub(crate) fn of_expiry(step: Step) -> Alteration {
@@ -465,6 +473,9 @@ impl Definition {
     pub fn altered(&self, alteration: &Alteration) -> Result<Definition> {
         match (self.view(), &alteration.alert_state) {
             _ if let Some(step) = &alteration.expiry => return step.apply_to(self),
+            _ if let Some((name, more)) = &alteration.ancestors => {
+                return self.with_more_ancestors(name, more);
+            }
             (None, None) => {}
             (Some(view), None) if view.materialized.is_some() => {
                 return self.with_options_of_view(view, alteration);

@@ -78,7 +78,7 @@ pub use resident::{ProgramPages, Resident};
 pub use rewrite::{Ageing, Compaction, Condition, Input, SortedFile};
 pub use snapshot::{Fold, Outline, Section, Snapshot, SnapshotChanges, StoredFold};
 pub use tables::Tables;
-pub use transaction::{Reply, Savepoint, Transaction};
+pub use transaction::{Originals, Reply, Savepoint, Transaction};
 pub use upgrade::delete_obsolete_objects;
 pub use upsert::compare::{Likeness, PointId, Removal};
 pub use upsert::key::DEFAULT_TIME_COLUMN;

@@ -49,6 +49,9 @@ impl History {
                 let fate = &mut fates[at as usize];
                 *fate = if *fate == Fate::New { Fate::InDoubt } else { Fate::Had };
             }
+            if let Some(Seam::Untimed) = found.seam {
+                fates.iter_mut().filter(|it| **it == Fate::New).for_each(|it| *it = Fate::InDoubt);
+            }
             // If the history cannot be read, it has not told.
             if had < fates.len()
                 && !look_back(file, &mut table, emptied_in, &mut fates).unwrap_or(false)

@@ -167,6 +167,13 @@ impl History {
     fn refusal(&self, found: &Overlap, known_rows: u64, advice: &str) -> anyhow::Error {
         let (rows, first) = (super::count(known_rows + found.stored, "row"), found.first + 1);
         let what = match (known_rows, found.stored, found.seam) {
+            (0, 0, Some(Seam::Untimed)) => {
+                return anyhow::anyhow!(
+                    "{} has had a file of this name, and without a column of times nothing tells whether this is that \
+                     one with other values. So nothing was sent. Give --keep-equal if its rows are new ones",
+                    self.table
+                );
+            }
             (0, 0, Some(Seam::LastRow(at))) => format!(
                 "may have had some of it already, since row {} ended an earlier file of its name",
                 at + 1

@@ -11,13 +11,15 @@ use arrow::datatypes::{DataType, Int64Type, TimeUnit};
 use super::stored::{Found, Seen, Stored};
 use super::{LoadRecord, Values};
 
-/// Why the row at this position may be a repeat, though the table has none that is equal to it.
+/// Why a file, or its row at this position, may be a repeat, though the table has no row that is equal.
 #[derive(Clone, Copy)]
 pub(crate) enum Seam {
     /// It was the last row of an earlier file of the same name, as in a log that has rolled over.
     LastRow(u64),
     /// The table has a row of its time and series, as it does if the file has been saved with other values.
     Rival(u64),
+    /// A file of its name has been loaded, and it has no times by which to tell a new one from that with other values.
+    Untimed,
 }
 
 #[derive(Default)]
@@ -49,7 +51,7 @@ impl Seam {
             return Ok(None);
         }
         let latest = namesake.has_begun().then(|| namesake.latest_micros.unwrap_or(i64::MAX));
-        let (mut passed, mut rival) = (0, None);
+        let (mut passed, mut rival, mut is_timed) = (0, None, false);
         for rows in groups {
             let rows = rows?;
             let mut sought = 0..rows.num_rows().min(namesake.rows.saturating_sub(passed) as usize);
@@ -74,8 +76,10 @@ impl Seam {
                 }
             }
             passed += rows.num_rows() as u64;
+            is_timed |= time_column(&rows).is_some();
         }
-        Ok(rival.map(Seam::Rival))
+        let is_untimed = !is_timed && passed > 0 && namesake.rows > 0;
+        Ok(rival.map(Seam::Rival).or(is_untimed.then_some(Seam::Untimed)))
     }
 }
 

@@ -89,6 +89,23 @@ class Overlaps(WithFiles):
             self.load(export(hours, [1]))
         self.is_in_doubt(export(range(9, 12), [1]).replace(",1,", ",1,-"))
 
+    def test_a_file_without_times_that_is_saved_again_with_other_values_stores_nothing(self) -> None:
+        def text(first: int) -> str:
+            return "ts,s,v\n" + "".join(f"{hour},1,{first + hour}\n" for hour in range(5))
+
+        for options in "", "WITH (series = 's')":
+            sql("DROP TABLE t")
+            sql(f"CREATE TABLE t (ts BIGINT, s INT, v INT) {options}")
+            self.load(text(100))
+            self.assertEqual(upload("t.csv", text(200)), 409)
+            self.fail_with("Give --keep-equal", "load", self.write(text(200), "t.csv"))
+            self.fail_with("--lost-rows", "load", "t.csv", "--only-new")
+            self.assertEqual(column("SELECT count(*) FROM t"), [5])
+            self.succeed("load", "t.csv", "--keep-equal")
+            self.load(text(200) + "5,1,205\n")
+            self.load(text(300), "t.other.csv")
+            self.assertEqual(sql("SELECT count(*), count(DISTINCT v) FROM t"), [(16, 16)])
+
     def test_other_values_for_a_series_are_in_doubt_under_any_name(self):
         self.create(options=SERIES)
         self.load(export(range(5), [1]))

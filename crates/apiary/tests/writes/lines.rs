@@ -417,6 +417,43 @@ async fn a_key_outlasts_a_replacement_by_way_of_a_copy() {
 }
 
 #[tokio::test]
+async fn a_key_outlasts_a_replacement_by_a_copy_that_insert_filled() {
+    let create = |name| format!("CREATE TABLE {name} (time TIMESTAMP, v DOUBLE)");
+    let (make_s, make_t, fill_s) =
+        (&create("s"), &create("t"), "INSERT INTO s SELECT time, v FROM t");
+    resend_around(&[make_s, fill_s, "CREATE OR REPLACE TABLE t AS FROM s"]).await;
+    resend_around(&[make_s, fill_s, "DROP TABLE t", make_t, "INSERT INTO t SELECT * FROM s"]).await;
+}
+
+#[tokio::test]
+async fn a_node_that_has_not_seen_a_table_filled_knows_just_the_keys_of_the_copied_rows() {
+    let rig = start(2, Profile::DIRECT).await;
+    let (admin, shed) = (rig.node(0).client(), rig.node(1).client());
+    let ask = async |sql: &str| admin.sql_patiently(sql).await.unwrap().lines();
+    let send = async |n: u32| {
+        let request = shed.request(Method::POST, "/v1/tables/t/rows").header("Idempotency-Key", n);
+        let request = request.header("Content-Type", "text/csv").body(format!("n\n{n}"));
+        request.send().await.unwrap().error_for_status().unwrap();
+    };
+    ask("CREATE TABLE t (n INT)").await;
+    ask("CREATE TABLE s (n INT)").await;
+    for n in [1, 2] {
+        send(n).await;
+        ask(&format!("INSERT INTO s SELECT * FROM t WHERE n = {n}")).await;
+    }
+    send(3).await;
+    ask("DROP TABLE t").await;
+    ask("CREATE TABLE t (n INT)").await;
+    send(4).await;
+    assert_eq!(ask("INSERT INTO t SELECT * FROM s").await, ["2"]);
+    for n in [1, 2, 3, 4, 3] {
+        send(n).await;
+    }
+    assert_eq!(ask("SELECT n FROM t ORDER BY n").await, ["1", "2", "3", "4"]);
+    assert_eq!(ask("SELECT count(*) FROM s$history WHERE operation = 'WRITE'").await, ["2"]);
+}
+
+#[tokio::test]
 async fn a_table_inherits_only_the_keys_of_the_rows_that_it_was_made_from() {
     let rig = start(1, Profile::DIRECT).await;
     let client = rig.client();

@@ -56,7 +56,7 @@ use datafusion::logical_expr::{
 
 use self::own::{Call, Own};
 use super::time_series;
-use super::workarounds::{CAST_LIKE, common_type};
+use super::workarounds::{CAST_LIKE, VALUE_IN_ROW, common_type};
 
 /// Every scalar function.
 pub fn all() -> Vec<Arc<ScalarUDF>> {
@@ -68,7 +68,7 @@ pub fn named(name: &str) -> Arc<ScalarUDF> {
     Arc::clone(ALL.iter().find(|it| it.name() == name).expect("there is such a function"))
 }
 
-const OWN: [Own; 23] = [
+const OWN: [Own; 24] = [
     elapsed::DATE_DIFF,
     elapsed::EPOCH_MS,
     elapsed::EPOCH_US,
@@ -92,6 +92,7 @@ const OWN: [Own; 23] = [
     json::ARRAY_LENGTH,
     arrays::COMPARE_ANY,
     CAST_LIKE,
+    VALUE_IN_ROW,
 ];
 
 static ALL: LazyLock<Vec<Arc<ScalarUDF>>> = LazyLock::new(|| {

@@ -19,6 +19,7 @@
 //! ```
 //!
 //! A row is NULL if all its values are, and is not NULL if none is. To DataFusion it is a struct, which is there.
+//! A row within a row is a value like any other, whatever is in it.
 
 use std::sync::Arc;
 
@@ -26,10 +27,20 @@ use arrow::array::{Array, AsArray, BooleanArray};
 use arrow::compute::{and, is_not_null, is_null, or};
 use arrow::datatypes::DataType;
 use datafusion::common::DFSchema;
+use datafusion::functions::core::r#struct;
 use datafusion::logical_expr::{Expr, ExprSchemable, SortExpr};
 
 use crate::functions::own::Own;
 use crate::time_series::tests_of_selector;
+
+/// Marks one of the values of a row that is written out and tested for NULL.
+pub const VALUE_IN_ROW: Own = Own::new(
+    "value_in_row",
+    "a value",
+    |given| Some((given.to_vec(), given.first().filter(|_| given.len() == 1)?.clone())),
+    |call| call.array(0),
+)
+.with_column_name(|parts| parts.concat());
 
 /// Says whether there was such a key.
 pub(super) fn split_keys(keys: &mut Vec<SortExpr>, schema: &DFSchema) -> bool {
@@ -53,6 +64,16 @@ pub(super) fn of_row(test: &Expr, schema: &DFSchema) -> Option<Expr> {
         Expr::IsNotNull(row) => (row, NONE_IS_NULL),
         _ => return None,
     };
+    if let Expr::ScalarFunction(call) = &**row
+        && call.name() == "value_in_row"
+    {
+        let value = call.args.first()?.clone();
+        return Some(match (value.get_type(schema).ok()?, test) {
+            (DataType::Struct(_), _) => function.call(vec![r#struct().call(vec![value])]),
+            (_, Expr::IsNull(_)) => value.is_null(),
+            _ => value.is_not_null(),
+        });
+    }
     let DataType::Struct(values) = row.get_type(schema).ok()? else { return None };
     // A struct whose fields have names is a value of its own, as in DuckDB.
     let is_a_row = values.iter().enumerate().all(|(at, it)| *it.name() == format!("c{at}"));

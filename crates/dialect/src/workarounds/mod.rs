@@ -86,6 +86,7 @@ pub use filtered_totals::SkipFilteredTotals;
 pub use frame_offsets::offsets_of;
 pub use guards::KeepGuards;
 pub(crate) use guards::{can_fail, is_partial};
+pub(crate) use inner_nulls::VALUE_IN_ROW;
 pub use intervals::{CompareByLength, by_length};
 pub use membership::SpellOutUnknowns;
 pub use microseconds::{Microseconds, taking_microseconds};

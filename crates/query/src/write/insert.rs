@@ -4,7 +4,9 @@ use apiary_exec::error::{Error, Result};
 use apiary_exec::runtime::Class;
 use apiary_exec::runtime::rewrites::Rewrites;
 use apiary_planner::sql::{OnConflict, Source};
-use apiary_table::{Ack, Append, IdempotencyKey, Snapshot, TableName, Workspace};
+use apiary_table::{
+    Ack, Append, IdempotencyKey, Originals, Snapshot, TableName, Version, Workspace,
+};
 use arrow::array::{RecordBatch, new_null_array};
 use futures::future::OptionFuture;
 use futures::stream::BoxStream;
@@ -46,6 +48,9 @@ impl Engine {
             Err(error) if earlier.is_none() => return Err(error),
             Err(error) => (self.tables.snapshot(table).await?, Err(error)),
         };
+        let read = planned.iter().flat_map(|it| &it.0.named);
+        let read = read.map(|(written, (it, _))| (it.clone(), written == it.name().as_str()));
+        let read = Vec::from_iter(read);
         let mut append = match &request.transaction {
             Some(transaction) => transaction.append(&snapshot).await?,
             None => self.tables.append(&snapshot).await?,
@@ -58,6 +63,14 @@ impl Engine {
             |rows| if is_earlier { in_columns_of(&snapshot, rows, rewrites) } else { Ok(rows) };
         let stream = stream.map(|rows| returning.note(fit(rows?)?)).boxed();
         let _workspace = self.fill(&mut append, stream).await?;
+        // A job that was joined has read versions of its own.
+        let as_read = |(source, is_current): (Snapshot, bool)| {
+            let read = versions.get(source.name().as_str()).filter(|_| is_current);
+            let version = read.map_or(source.version(), |it| Version(*it));
+            (source, version)
+        };
+        let originals =
+            Originals::of(&snapshot, &append, &Vec::from_iter(read.into_iter().map(as_read)));
         report.versions = versions;
         if returning.is_wanted() {
             let permit = client.admit(Class::Light).await?;
@@ -65,12 +78,23 @@ impl Engine {
         }
         let admit = client.admit(Class::Light);
         if let Some(transaction) = &request.transaction {
-            let hold = async { Ok(transaction.insert(&snapshot, append).await?) };
+            let hold = async {
+                Ok(match originals {
+                    Some(it) => Box::pin(transaction.insert_copies(&snapshot, append, it)).await?,
+                    None => transaction.insert(&snapshot, append).await?,
+                })
+            };
             let rows = rule.during(admit, hold).await?;
             return Ok(Ack { version: snapshot.version(), rows });
         }
+        let commit = rule.during(admit, async {
+            let Some(originals) = originals else { return Ok(append.commit(key).await?) };
+            let transaction = self.tables.transaction();
+            let rows = Box::pin(transaction.insert_copies(&snapshot, append, originals)).await?;
+            let ack = Box::pin(transaction.commit_with_key(table, key)).await?;
+            Ok(ack.unwrap_or(Ack { version: snapshot.version(), rows }))
+        });
         // Its query may have been over too soon for other nodes to hear of it.
-        let commit = rule.during(admit, async { Ok(append.commit(key).await?) });
         match &self.swarm {
             Some(swarm) => swarm.follow_work(request, commit).await,
             None => commit.await,

@@ -314,6 +314,16 @@ async fn a_row_in_a_column_is_null_if_all_its_values_are() {
 }
 
 #[tokio::test]
+async fn a_row_within_a_row_is_not_null_whatever_it_holds() {
+    let padded = "WITH t AS (SELECT k, (k, NULL::INT) AS r FROM range(2) u(k))
+        SELECT (r, k) IS NOT NULL, (r, NULL) IS NULL FROM range(3) v(k) LEFT JOIN t USING (k) ORDER BY k";
+    assert_eq!(answer(padded).await, "true false true false false true");
+    let written_out = "SELECT ((a, a), 1) IS NOT NULL, ((a, a), a) IS NULL, (a, NULL) IS NULL, (a, 'x') IS NOT NULL
+        FROM (VALUES (NULL::INT)) u(a)";
+    assert_eq!(answer(written_out).await, "true false true false");
+}
+
+#[tokio::test]
 async fn a_selector_takes_a_row_that_has_a_null_in_it() {
     let sql = "WITH t AS (SELECT k, (k, nullif(k, 1)) AS r FROM range(2) u(k))
         SELECT arg_max(r, k)['c0'], arg_max(k, r), last(k, r), arg_max(k, r) FILTER (WHERE r IS NOT NULL),

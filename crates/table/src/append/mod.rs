@@ -164,6 +164,11 @@ impl Append {
         &self.table.ledger.table
     }
 
+    /// How many have been pushed.
+    pub(crate) fn rows(&self) -> u64 {
+        self.rows
+    }
+
     /// The table that the rows must fit, and the only one that they can end up in.
     pub fn definition(&self) -> &Arc<Definition> {
         &self.definition

@@ -385,6 +385,12 @@ impl<'a> Draft<'a> {
         {
             return Outcome::KeyReused;
         }
+        let is_batch =
+            request.key.is_some() && !request.is_statement && request.operation.has_new_rows();
+        let sought = request.inherited_keys.iter().map(|it| it.1);
+        if is_batch && self.state.definition.as_ref().is_some_and(|it| it.inherits_beyond(sought)) {
+            return Outcome::TableGone;
+        }
         if request.files().iter().any(|file| self.state.is_below_watermark(&file.path)) {
             return Outcome::Condemned;
         }

@@ -191,6 +191,14 @@ impl Transact {
             {
                 OperationName::Expire
             }
+            // It only records where its rows came from.
+            Redefinition::Alter { before, after }
+                if self.has_new_rows
+                    && self.remove.is_empty()
+                    && (&before.schema, &before.options) == (&after.schema, &after.options) =>
+            {
+                OperationName::Write
+            }
             Redefinition::Alter { .. } | Redefinition::ChangeColumns { .. } => OperationName::Alter,
             Redefinition::Replace(Some(_)) => OperationName::Create,
             Redefinition::Replace(None) => OperationName::Drop,

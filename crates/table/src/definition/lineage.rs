@@ -19,6 +19,8 @@ use crate::{Result, TableName, Version};
 
 /// Holds a [`Lineage`] as JSON. A table that has had only one id lacks it.
 const LINEAGE: &str = "apiary-lineage";
+/// Set once a table has inherited keys after it was made, so that a writer may not have heard of them.
+const INHERITS_LATE: &str = "apiary-inherits-late";
 const MOST_EARLIER_IDS: usize = 32;
 
 #[derive(Default, Serialize, Deserialize)]
@@ -48,6 +50,18 @@ pub struct Provenance {
     pub table: Arc<Definition>,
     /// The version that was read.
     pub version: Version,
+}
+
+/// The first ids of tables whose rows another has taken, each with its name and the last version that was read.
+pub(crate) type Ancestors = Vec<(TableName, Uuid, Version)>;
+
+impl Provenance {
+    /// It, and those from which it was made.
+    pub(crate) fn ancestors(&self) -> Ancestors {
+        let own = self.table.handed_down(self.version).into_iter();
+        let own = own.map(|(id, version)| (self.name.clone(), id, version));
+        own.chain(self.table.lineage().copied_from).collect()
+    }
 }
 
 impl Lineage {
@@ -148,12 +162,36 @@ impl Definition {
 
     /// This table, which is called `name`, once its rows have been made of those that some tables had in some versions.
     pub(crate) fn made_from(&self, name: &TableName, sources: &[Provenance]) -> Result<Definition> {
-        let mut all = Vec::new();
-        for Provenance { name, table, version } in sources {
-            let own = table.handed_down(*version).into_iter();
-            all.extend(own.map(|(id, version)| (name.clone(), id, version)));
-            all.extend(table.lineage().copied_from);
+        self.with_ancestors(name, sources.iter().flat_map(Provenance::ancestors).collect())
+    }
+
+    /// Those that this table, which is called `name`, has recorded.
+    pub(crate) fn ancestors(&self, name: &TableName) -> Ancestors {
+        let Lineage { restored_from, copied_from, .. } = self.lineage();
+        restored_from.into_iter().map(|it| (name.clone(), it.0, it.1)).chain(copied_from).collect()
+    }
+
+    /// This table once an `INSERT` has given it rows of `more`.
+    pub(super) fn with_more_ancestors(
+        &self,
+        name: &TableName,
+        more: &Ancestors,
+    ) -> Result<Definition> {
+        let after = self.with_ancestors(name, [self.ancestors(name), more.clone()].concat())?;
+        let mut metadata = after.metadata();
+        if after.restored_from() != self.restored_from() {
+            metadata.configuration.insert(INHERITS_LATE.to_owned(), "true".to_owned());
         }
+        Definition::try_from(metadata)
+    }
+
+    /// Whether a writer that seeks its key up to these `versions` of earlier tables has missed some that count.
+    pub(crate) fn inherits_beyond(&self, versions: impl Iterator<Item = Version>) -> bool {
+        self.metadata.configuration.contains_key(INHERITS_LATE)
+            && versions.ne(self.restored_from().into_iter().map(|it| it.1))
+    }
+
+    fn with_ancestors(&self, name: &TableName, mut all: Ancestors) -> Result<Definition> {
         // Of each table only the latest version counts, and the most recent ones are kept.
         all.sort_by_key(|it| Reverse(it.2));
         let mut met = BTreeSet::new();

@@ -20,6 +20,7 @@
 
 mod commit;
 mod completion;
+mod copies;
 mod descent;
 mod finish;
 mod held;
@@ -43,6 +44,7 @@ use futures::channel::mpsc::Sender;
 use parking_lot::Mutex;
 
 pub(crate) use self::commit::Intent;
+pub use self::copies::Originals;
 use self::held::Held;
 use self::id::Attempts;
 use self::redo::Insert;

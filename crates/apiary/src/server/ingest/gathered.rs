@@ -8,7 +8,9 @@ use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 
 use apiary_query::Scope;
-use apiary_table::{Ack, Append, Error as TableError, IdempotencyKey, TableName, Version};
+use apiary_table::{
+    Ack, Append, Definition, Error as TableError, IdempotencyKey, TableName, Version,
+};
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
@@ -67,7 +69,8 @@ impl Ingest {
                 let sources: Arc<[_]> = places.iter().map(|&it| sources[it].clone()).collect();
                 let (all, sources) = (&Source::InTurn(sources.clone()), &sources);
                 let fill = |mut append: Append| async move {
-                    let counts = self.count_rows(sources, &append).await?;
+                    let table = append.definition().clone();
+                    let counts = self.count_rows(sources.clone(), table).await?;
                     append.consists_of(&Vec::from_iter(
                         places.iter().map(|&it| keys[it]).zip(counts),
                     ));
@@ -83,10 +86,9 @@ impl Ingest {
 
     async fn count_rows(
         &self,
-        sources: &Arc<[Source]>,
-        append: &Append,
+        sources: Arc<[Source]>,
+        table: Arc<Definition>,
     ) -> Result<Vec<u64>, Error> {
-        let (sources, table) = (sources.clone(), append.definition().clone());
         let count = move || {
             let all = Source::InTurn(sources.clone());
             let mut limits =

@@ -141,8 +141,8 @@ fn comparison(test: &Expr) -> Result<Option<Expr>> {
             let not = if matches!(test, Expr::IsDistinctFrom(..)) { "" } else { "NOT" };
             return Ok(any_distinct(left, right).map(|it| filled(&format!("({not} ($1))"), &[it])));
         }
-        Expr::IsNull(row) => return Ok(true_of_each(row, "($1) IS NULL")),
-        Expr::IsNotNull(row) => return Ok(true_of_each(row, "($1) IS NOT NULL")),
+        Expr::IsNull(row) => return Ok(true_of_each(row, "value_in_row($1) IS NULL")),
+        Expr::IsNotNull(row) => return Ok(true_of_each(row, "value_in_row($1) IS NOT NULL")),
         _ => return Ok(None),
     };
     let Some(left) = row_of(left) else { return Ok(None) };
