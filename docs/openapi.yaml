@@ -200,6 +200,7 @@ paths:
           schema: {type: string, minLength: 1, maxLength: 1024}
         - $ref: "#/components/parameters/Encoding"
         - $ref: "#/components/parameters/FirstSent"
+        - $ref: "#/components/parameters/Gathered"
         - {name: unless-loaded, in: query, description: "The name of the body's file. Only the rows that the table has not had of it are added. The answer is 409 if there are none, or if the file has been edited.", schema: {type: string}}
         - {name: again, in: query, description: "The name of the body's file, all of whose rows are added and remembered.", schema: {type: string}}
         - {name: load, in: query, description: "For `apiary load`. The record that is committed with the rows.", schema: {type: string}}
@@ -333,6 +334,7 @@ paths:
           schema: {type: string, minLength: 1, maxLength: 1024}
         - $ref: "#/components/parameters/Encoding"
         - $ref: "#/components/parameters/FirstSent"
+        - $ref: "#/components/parameters/Gathered"
         - {name: Apiary-Arrived, in: header, description: The time for lines that have none., schema: {type: string, format: date-time}}
       requestBody:
         required: true
@@ -618,6 +620,11 @@ components:
       required: true
       schema: {type: string, pattern: "^[A-Za-z][A-Za-z0-9_-]{0,63}$"}
       example: readings
+    Gathered:
+      name: Apiary-Gathered
+      in: header
+      description: From a forwarder. The body has several batches, and begins with a line of JSON that gives the length and key of each.
+      schema: {enum: ["true"]}
     FirstSent:
       name: Apiary-First-Sent
       in: header

@@ -115,7 +115,7 @@ Many figures were taken on a busy machine, and say so. See [where the time goes 
 
 **The ways in**
 - [Seeing and stopping statements](seeing-and-stopping-statements.md)
-- [The forwarder](the-forwarder.md), and [an independent test of it](testing-the-forwarder.md)
+- [The forwarder](the-forwarder.md), [an independent test of it](testing-the-forwarder.md), and [gathering without merging](gathering-without-merging.md)
 - [Revoking a token without polling for it](tokens.md)
 - [The console reads CSV, and has no build step](console.md)
 - [One binary for every board, tried without a board](boards.md)

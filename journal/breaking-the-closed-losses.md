@@ -10,8 +10,9 @@ An independent test compared the fixes with 49dae4aa on real nodes, over directo
 | `arg_max`, `min_by` and `last` passed over a row with a NULL in it, if that was a subquery's column. | Their own `IS NOT NULL` was taken for the user's. | A call says how many of its tests are the selector's. A marker in the filter would have changed the plans that summaries recognise. |
 | With `--keep-equal`, half of a log's first line stayed beside the whole. | The option passed for "another file", even at the same path. | There the load asks. |
 
-Two are left in the [known issues](../docs/known-issues.md): one float below 5e-39 fails `avg(x::numeric)`, which is the price of refusing `1e-40::numeric > 0`; and a row within a row is tested value by value.
-49dae4aa also doubles [a file without times](bugs/new-a-file-without-times-is-saved-again.md), and takes text for intervals in `INTERVAL '9.5 seconds' IN (SELECT text ...)`.
+One is left in the [known issues](../docs/known-issues.md): one float below 5e-39 fails `avg(x::numeric)`, which is the price of refusing `1e-40::numeric > 0`. No decimal of Arrow's has its places.
+A row within a row was tested value by value. The values of a row that is written out are now marked, so that one which is itself a row is only asked whether it is there (`a_row_within_a_row_is_not_null_whatever_it_holds`).
+49dae4aa also doubles [a file without times](bugs/new-a-file-without-times-is-saved-again.md), which has since been mended, and takes text for intervals in `INTERVAL '9.5 seconds' IN (SELECT text ...)`.
 
 ## What held
 

@@ -32,7 +32,7 @@ All 102 good batches then arrived from the full card. The refused ones stayed qu
 
 ## Left open
 
-All four were reproduced, and are in [the known issues](../docs/known-issues.md). The first three have tests that are expected to fail.
+All four were reproduced. [The first three have since been cured](gathering-without-merging.md), and the last takes 4,000 keys.
 
 **A token that may only add can replace a value that is still queued, under a primary key.** Within one write the last value wins, whatever the token, and gathering makes one write of many.
 A node would have kept the first and rejected the second. For points this has since been mended: a parcel ends before a batch that has a different line for one of its points.

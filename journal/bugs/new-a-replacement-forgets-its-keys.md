@@ -19,7 +19,17 @@ An independent test of the fix found that a replacement by way of a copy, or fro
 The first two are fixed. A table that `CREATE TABLE ... AS` makes records the name, the id and the version of each table that it read, and what those had recorded. A table that is made from it inherits the keys of those that had its own name, up to that version.
 So a batch that came after the copy can be sent again (`a_key_outlasts_a_replacement_by_way_of_a_copy`, `a_table_inherits_only_the_keys_of_the_rows_that_it_was_made_from`).
 
-A copy that `INSERT` fills records nothing, since that would make each such statement a change of the definition. Inheriting at every replacement would cover it, but would drop the batches of whoever makes a table anew from a seed and sends them again, as the manual allows.
+A copy that `INSERT` fills now records the same, in the version that has its rows (`a_key_outlasts_a_replacement_by_a_copy_that_insert_filled`).
+
+| option | |
+| --- | --- |
+| Inherit at every replacement | It drops the batches of whoever makes a table anew from a seed and sends them again. |
+| Record it at every `INSERT ... SELECT` | Each rollup and each load from a staging table would change the definition, and take a version to itself. |
+| Record it as an idempotency key of the copy | It is free, but keys cannot be listed, so a copy of the copy would lose it. |
+| Alter the table after the `INSERT` | A second attempt under the same id would record a later version than the first had copied, and so drop batches. |
+| **Record it while the table could be a copy** | The source has keys, and the table was empty, or ends up with at least half the source's rows and had no more than all. |
+
+A table can so inherit keys after it was made, and a node may still hold its earlier definition. The committer turns such a batch down, and the node reads the ledger (`a_node_that_has_not_seen_a_table_filled_knows_just_the_keys_of_the_copied_rows`).
 Each earlier table costs every keyed write a look-up, so their number has a bound, and `a_key_outlasts_any_number_of_replacements` is expected to fail.
 
 **Cost.** One more look-up of a key for each keyed write to such a table.
