@@ -9,7 +9,7 @@ use apiary_bucket::Slot;
 use apiary_swarm::NodeId;
 use arrow::array::RecordBatch;
 
-use super::commit_request::{CommitRequest, Operation, Reason, Request, TimeColumn};
+use super::commit_request::{BatchKey, CommitRequest, Operation, Reason, Request, TimeColumn};
 use super::flaws::flaw;
 use super::joint::{Joint, JointId, Part, Parts};
 use super::overlaps::Group;
@@ -377,10 +377,19 @@ impl<'a> Draft<'a> {
                 return Outcome::Repeated { version: used.version, rows: used.rows };
             }
         }
+        if request.batch_keys.iter().any(|it| it.use_among(&self.used_keys).is_some()) {
+            return Outcome::KeyReused;
+        }
         if let Some((table, version)) = self.state.definition.as_ref().zip(request.follows)
             && table.has_undone(version)
         {
             return Outcome::KeyReused;
+        }
+        let is_batch =
+            request.key.is_some() && !request.is_statement && request.operation.has_new_rows();
+        let sought = request.inherited_keys.iter().map(|it| it.1);
+        if is_batch && self.state.definition.as_ref().is_some_and(|it| it.inherits_beyond(sought)) {
+            return Outcome::TableGone;
         }
         if request.files().iter().any(|file| self.state.is_below_watermark(&file.path)) {
             return Outcome::Condemned;
@@ -530,6 +539,9 @@ impl<'a> Draft<'a> {
     fn record_key(&mut self, request: &Request, rows: u64) {
         let version = self.state.next;
         for key in request.key.into_iter().chain(request.transcript_key) {
+            self.used_keys.insert(key.name, UsedKey { key, version, rows });
+        }
+        for &BatchKey { key, rows, .. } in &request.batch_keys {
             self.used_keys.insert(key.name, UsedKey { key, version, rows });
         }
         if self.needs_reminder(request) {
