@@ -8,8 +8,10 @@ use apiary_exec::error::Result;
 use apiary_exec::runtime::{Compute, Config, Permit, Runner};
 use apiary_exec::scan::{CacheCounts, Reader};
 use apiary_table::DataFile;
-use apiary_upkeep::packs::Pace;
+use apiary_upkeep::packs::{Card, Pace};
 use apiary_upkeep::partials::{Limits, Partials};
+use async_trait::async_trait;
+use bytes::Bytes;
 use chrono::SubsecRound;
 use datafusion::execution::{SessionState, SessionStateBuilder};
 
@@ -43,6 +45,26 @@ pub struct Resources {
     places: Arc<KnownPlaces>,
 }
 
+#[derive(Debug)]
+struct CacheOnDisk(Arc<Reader>);
+
+#[async_trait]
+impl Card for CacheOnDisk {
+    async fn read(&self, key: &str) -> Option<Bytes> {
+        self.0.disk()?.last_copy(key).await
+    }
+
+    async fn write(&self, key: &str, bytes: Bytes) {
+        if let Some(disk) = self.0.disk() {
+            disk.replace_copy(key, bytes).await;
+        }
+    }
+
+    fn note_use(&self, key: &str) {
+        self.0.disk().inspect(|disk| disk.note_use_of_copy(key));
+    }
+}
+
 impl Resources {
     pub fn start(bucket: Bucket, compute: Compute, config: Config) -> Result<Resources> {
         let disk_cache = config.disk_cache.clone();
@@ -62,7 +84,8 @@ impl Resources {
     pub fn new(bucket: Bucket, reader: Arc<Reader>, runner: Arc<Runner>) -> Resources {
         runner.memory.reclaim_from(Arc::clone(&reader) as _);
         let partials = Arc::new(Partials::new(bucket.clone(), Limits::default()));
-        let packs = Arc::new(Packs::new(bucket.clone(), Pace::default()));
+        let card = reader.disk().map(|_| Arc::new(CacheOnDisk(Arc::clone(&reader))) as _);
+        let packs = Arc::new(Packs::new(bucket.clone(), Pace::default()).with_card(card));
         Resources { bucket, reader, runner, partials, packs, places: Arc::default() }
     }
 

@@ -34,7 +34,7 @@ pub(crate) fn has_time_to_spare(resources: &Resources) -> bool {
 }
 
 /// Asks for the small files of the versions that are being read, by their likely names. It also asks for those that the `session`
-/// has, unless the query wants only some and a plan that reads ahead will say which.
+/// has, unless the query wants only some or a pack may stand for them, and a plan that reads ahead will say which.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct FetchNewFiles {
     pub(crate) early: Held<Early>,
@@ -65,7 +65,8 @@ impl FetchNewFiles {
             let Some(&behind) = self.behind.get(snapshot.name()) else { continue };
             if wants_the_next {
                 resources.bucket.prefetch(snapshot.likely_next_files(behind, most_bytes));
-            } else if has_plan {
+            }
+            if has_plan && (!wants_the_next || resources.packs.have_newest_files(snapshot.name())) {
                 continue;
             }
             let small = files.iter().filter(|it| it.size_bytes <= most_bytes);

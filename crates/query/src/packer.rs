@@ -77,7 +77,8 @@ impl Maker for Rollups {
         snapshot: &Snapshot,
         loose: Vec<&'a DataFile>,
     ) -> Vec<(Tier, &'a DataFile)> {
-        contents::tiers(snapshot, loose, self.now_micros())
+        let is_distant = !self.tables.member().bucket().is_near();
+        contents::tiers(snapshot, loose, (self.now_micros(), is_distant))
     }
 
     fn can_accumulate(&self, snapshot: &Snapshot, pack: &Pack) -> bool {

@@ -212,7 +212,8 @@ impl Call for ReadAhead {
         }
         let (snapshots, early) =
             (session.tables.snapshots()?, early.map(|it| it.get()).transpose()?);
-        let packs = Some(resources.packs.of(snapshots.iter().map(|it| &**it).collect()).await);
+        let packs =
+            Some(resources.packs.guessed_for(snapshots.iter().map(|it| &**it).collect()).await);
         cx.account().traffic().read_ahead(&resources.bucket);
         let permit = resources.runner.admit_at_once(cx.account());
         let mut state = session.open_within(&cx, &permit)?;

@@ -187,6 +187,15 @@ impl Snapshot {
         }
         files.get(path)
     }
+
+    /// Whether it is plain, without fetching a manifest, that the file at `key` is not one of them.
+    pub fn plainly_lacks(&self, key: &str) -> bool {
+        let (files, path) = (&self.state.files, self.name().own_file_path(key));
+        path.is_none_or(|path| {
+            files.manifest_around(path).is_none_or(|it| it.is_fetched())
+                && files.get(path).is_none()
+        })
+    }
 }
 
 /// What another process needs to make its copy of a snapshot from its copy of an earlier one.

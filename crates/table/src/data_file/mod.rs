@@ -10,6 +10,7 @@ mod hidden_nan;
 mod incompressible;
 pub(crate) mod key_ranges;
 mod lasting_hash;
+pub(crate) mod lineage;
 mod long_values;
 mod page_filters;
 mod pages;

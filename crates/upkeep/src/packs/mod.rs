@@ -12,9 +12,12 @@
 //! This module decides what is packed, listed and deleted. What is *in* a pack is the business of a
 //! [`Maker`], and is described by its [`Manifest`].
 
+mod aside;
 mod cache;
+mod card;
 mod closed;
 mod courier;
+mod heirs;
 mod making;
 mod open;
 mod packer;
@@ -34,13 +37,16 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 pub use self::cache::Packs;
+pub use self::card::Card;
 pub use self::courier::{Courier, OpenObject};
 pub use self::making::{Maker, PackKind, PartUploader};
 pub use self::open::Tier;
 pub use self::packer::{Pace, Packer};
 
 /// Says what the parts of a pack hold.
-pub trait Manifest: Debug + Clone + PartialEq + Serialize + DeserializeOwned + Send + Sync {
+pub trait Manifest:
+    Debug + Clone + PartialEq + Serialize + DeserializeOwned + Send + Sync + 'static
+{
     /// How many objects the pack has.
     fn parts(&self) -> usize;
 }

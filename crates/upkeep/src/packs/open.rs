@@ -16,7 +16,7 @@ use apiary_table::TableName;
 use serde::{Deserialize, Serialize};
 
 use super::stored::{Name, Record, Stored, frame, next_frame, read_frame};
-use super::{Index, Manifest, Member, OpenObject, Pack, folder};
+use super::{Index, Manifest, Member, OpenObject, Pack, PackKind, folder};
 
 /// How soon some members are likely to be replaced, from the last to the first.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -32,11 +32,13 @@ pub enum Tier {
     Young,
     /// Files that have been merged, and are still too small for summaries.
     Raw,
+    /// Files as they were written.
+    Newest,
 }
 
 impl Tier {
-    pub(super) const ALL: [Tier; 5] =
-        [Tier::Packed, Tier::Stray, Tier::Settled, Tier::Young, Tier::Raw];
+    pub(super) const ALL: [Tier; 6] =
+        [Tier::Packed, Tier::Stray, Tier::Settled, Tier::Young, Tier::Raw, Tier::Newest];
 }
 
 impl<M: Manifest> Index<M> {
@@ -55,9 +57,12 @@ pub(super) fn open_key(table: &TableName) -> String {
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub(super) struct OpenPacks<M> {
     /// The [nesting](Stored::nesting) of the index that they go with.
-    nesting: String,
+    pub(super) nesting: String,
+    /// The version of the table that they were listed for.
+    #[serde(default)]
+    pub(super) version: u64,
     /// Each comes after its members.
-    records: Vec<Record<M>>,
+    pub(super) records: Vec<Record<M>>,
 }
 
 impl<M: Manifest> OpenPacks<M> {
@@ -72,7 +77,7 @@ impl<M: Manifest> OpenPacks<M> {
         let mut records = Vec::new();
         describe(members, &mut records);
         let has_any = !records.is_empty() || !index.index.0.is_empty();
-        has_any.then(|| OpenPacks { nesting: index.nesting.clone(), records })
+        has_any.then(|| OpenPacks { nesting: index.nesting.clone(), version: 0, records })
     }
 
     /// Those of `table`, unless their object is missing or damaged.
@@ -112,6 +117,11 @@ impl<M: Manifest> OpenPacks<M> {
 
     pub(super) fn has(&self, stem: &str) -> bool {
         self.packs().any(|it| it.stem == stem)
+    }
+
+    /// Whether one of them is made again for every few writes.
+    pub(super) fn follow_writes(&self) -> bool {
+        self.packs().any(|it| it.kind == PackKind::Cumulative(Tier::Newest))
     }
 
     pub(super) fn goes_with(&self, index: &Stored<M>) -> bool {

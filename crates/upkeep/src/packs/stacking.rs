@@ -4,10 +4,10 @@
 //! has come since. So the work follows what is new, and not the table's age.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::Duration;
 
-use apiary_table::TableName;
-
+use super::aside::{Aside, Work};
 use super::closed::Views;
 use super::making::{Maker, PackKind, Workshop};
 use super::open::{OpenPacks, Tier};
@@ -18,16 +18,18 @@ use crate::Merger;
 
 /// A file may cease to be about to be replaced without any new version, as when a load has ended.
 const WHILE_PASSING: Duration = Duration::from_secs(5);
+const WHILE_MAKING: Duration = Duration::from_secs(1);
 
 /// One round of the open packs of one table.
 pub(super) struct Stacking<'a, K: Maker> {
-    pub(super) workshop: &'a Workshop<K>,
+    pub(super) workshop: &'a Arc<Workshop<K>>,
     /// Knows which files are about to be replaced.
     pub(super) merger: Option<&'a Merger>,
-    pub(super) rests: &'a Rests<(TableName, PackKind)>,
+    pub(super) rests: &'a Rests<Work>,
+    pub(super) aside: &'a Aside<K::Manifest>,
     pub(super) views: &'a Views,
     pub(super) index: &'a Stored<K::Manifest>,
-    pub(super) before: Option<&'a OpenPacks<K::Manifest>>,
+    pub(super) before: Option<OpenPacks<K::Manifest>>,
     /// Parts that are gone.
     pub(super) missing: &'a BTreeSet<String>,
 }
@@ -37,6 +39,8 @@ pub(super) struct Stacking<'a, K: Maker> {
 struct Progress {
     may_make: bool,
     has_made: bool,
+    /// Whether the table has files of the newest tier.
+    is_busy: bool,
     /// The files of the youngest tiers. They are always about to be replaced, and cheap to pack.
     young: BTreeSet<String>,
     passing: Option<BTreeSet<String>>,
@@ -57,6 +61,7 @@ impl<K: Maker> Stacking<'_, K> {
     ) -> (Option<OpenPacks<K::Manifest>>, Option<Duration>) {
         let (mut stack, mut progress) = (Vec::new(), Progress { may_make, ..Progress::default() });
         let mut to_come = self.members_by_tier();
+        progress.is_busy = to_come.iter().any(|it| it.0 == Tier::Newest);
         for tier in Tier::ALL {
             let added = Vec::from_iter(to_come.extract_if(.., |it| it.0 == tier).map(|it| it.1));
             let files = added.iter().filter(|it| it.as_pack().is_none()).flat_map(Member::files);
@@ -67,7 +72,7 @@ impl<K: Maker> Stacking<'_, K> {
             stack.extend(added);
             let kind = PackKind::Cumulative(tier);
             stack = self.pack_some(kind, stack, Vec::new(), &mut progress).await;
-            if tier == Tier::Raw {
+            if tier >= Tier::Raw {
                 continue;
             }
             // The files of the tier are within its cumulative pack, if it has one.
@@ -113,7 +118,8 @@ impl<K: Maker> Stacking<'_, K> {
         mut others: Vec<Member<K::Manifest>>,
         progress: &mut Progress,
     ) -> Vec<Member<K::Manifest>> {
-        let mut members = self.with_present_pack(kind, members);
+        let made = self.made_aside(kind, progress).await;
+        let mut members = self.with_present_pack(kind, members, made);
         let (maker, snapshot) = (&self.workshop.maker, &self.views.for_making);
         let is_worth_making = |members: &[_]| {
             members.len() > 1 && maker.is_worth_making(snapshot, &sources(members, kind), kind)
@@ -134,26 +140,41 @@ impl<K: Maker> Stacking<'_, K> {
         others
     }
 
-    /// `members`, of which some are now within the table's pack of this `kind`, if it stands for just their files.
+    /// The pack of this `kind` that has been made since the last round, and the open ones below it.
+    async fn made_aside(
+        &self,
+        kind: PackKind,
+        progress: &Progress,
+    ) -> Option<OpenPacks<K::Manifest>> {
+        let (snapshot, env) = (&self.views.whole, self.workshop.bucket.env());
+        let work = progress.may_make.then(|| (snapshot.name().clone(), kind))?;
+        let (began, pack) = self.aside.take(&work).await?;
+        self.rests.begin(env, (work, began), pack.as_ref());
+        let made = OpenPacks::among(&[Member::from(pack?)], self.index)?;
+        Some(made.after_merges(snapshot, self.index).unwrap_or(made))
+    }
+
+    /// `members`, of which some are now within the pack of this `kind` that has just been `made` or else within the table's,
+    /// if that stands for just their files.
     fn with_present_pack(
         &self,
         kind: PackKind,
         members: Vec<Member<K::Manifest>>,
+        made: Option<OpenPacks<K::Manifest>>,
     ) -> Vec<Member<K::Manifest>> {
         let is_sound = |pack: &&Pack<K::Manifest>| {
             let bare = Member::from(Pack::clone(pack));
             self.workshop.maker.span(&self.views.folded, &bare).is_some()
                 && !pack.keys().any(|key| self.missing.contains(&key))
         };
-        let present = self.before.and_then(|before| {
-            let pack = before.packs().find(|it| it.kind == kind).filter(is_sound)?;
-            Some((pack, before.leaves_of(&pack.stem)?))
+        let present = made.iter().chain(&self.before).find_map(|open| {
+            let pack = open.packs().find(|it| it.kind == kind).filter(is_sound)?;
+            let leaves = open.leaves_of(&pack.stem)?;
+            let found = Vec::from_iter(members.iter().filter_map(|it| it.leaves_among(&leaves)));
+            (found.len() > 1 && found.iter().sum::<usize>() == leaves.len())
+                .then_some((pack, leaves))
         });
         let Some((pack, leaves)) = present else { return members };
-        let found = Vec::from_iter(members.iter().filter_map(|it| it.leaves_among(&leaves)));
-        if found.len() < 2 || found.iter().sum::<usize>() != leaves.len() {
-            return members;
-        }
         let (inside, outside): (Vec<_>, Vec<_>) =
             members.into_iter().partition(|it| it.leaves_among(&leaves).is_some());
         [Member::from(pack.with_members(inside))].into_iter().chain(outside).collect()
@@ -190,17 +211,28 @@ impl<K: Maker> Stacking<'_, K> {
         // Rollups take longer, and look-ups should not wait that long to hear of a new cumulative pack.
         let gives_way = progress.has_made && matches!(kind, PackKind::Rollups(_));
         let must_wait = (!progress.may_make || gives_way).then_some(Duration::ZERO);
-        if let Some(wait) = self.rests.left(env, &work).or(must_wait) {
+        let under_way = self.aside.has(env, &work).then_some(WHILE_MAKING);
+        if let Some(wait) = self.rests.left(env, &work).or(under_way).or(must_wait) {
             progress.wait_for(wait);
             return None;
         }
-        let pack = self.workshop.pack_or_warn(snapshot, &sources(members, kind), kind).await;
+        let (workshop, snapshot) = (Arc::clone(self.workshop), snapshot.clone());
+        let (sources, members) = (sources(members, kind), unpacking(members, |it| it == kind));
+        let making = async move {
+            Some(workshop.pack_or_warn(&snapshot, &sources, kind).await?.with_members(members))
+        };
+        if progress.is_busy && kind != PackKind::Cumulative(Tier::Newest) {
+            self.aside.begin(env, work, self.workshop.bucket.spawn(making));
+            progress.wait_for(WHILE_MAKING);
+            return None;
+        }
+        let pack = making.await;
         let rest = self.rests.begin(env, (work, began), pack.as_ref());
         match pack {
             Some(_) => progress.has_made = true,
             None => progress.wait_for(rest),
         }
-        Some(pack?.with_members(unpacking(members, |it| it == kind)))
+        pack
     }
 }
 

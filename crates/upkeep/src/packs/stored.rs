@@ -14,7 +14,7 @@ use std::hash::BuildHasher;
 use std::io::Read;
 use std::sync::Arc;
 
-use apiary_bucket::Bucket;
+use apiary_bucket::{Bucket, Env};
 use apiary_table::TableName;
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
@@ -26,10 +26,10 @@ use super::{Index, Manifest, Member, Pack, index_key};
 const SMALL_BYTES: u64 = 32 << 10;
 /// What is read at first of a large one. That has the newest pack or two.
 const FIRST_BYTES: u64 = 4 << 10;
-/// Each further attempt reads this many times as much.
-const GROWTH: u64 = 16;
+/// Each further attempt goes on to this many times as much.
+const GROWTH: u64 = 3;
 /// What is read of one that is known to have changed. That has the newest pack of each height.
-pub(super) const NEWS_BYTES: u64 = FIRST_BYTES * GROWTH;
+pub(super) const NEWS_BYTES: u64 = 64 << 10;
 /// Frames double in size up to this many packs.
 const MOST_PACKS_IN_A_FRAME: usize = 256;
 const MOST_FRAME_BYTES: u64 = 64 << 20;
@@ -44,6 +44,10 @@ pub(super) enum Name {
 }
 
 impl Name {
+    pub(super) fn file(&self) -> Option<&str> {
+        if let Name::File(key) = self { Some(key) } else { None }
+    }
+
     pub(super) fn of<M>(member: &Member<M>) -> Name {
         match member {
             Member::File(key) => Name::File(key.clone()),
@@ -73,6 +77,8 @@ pub(super) struct Stored<M> {
     pub(super) nesting: String,
     /// A hash of the key of each of its files, in order.
     files: Arc<[u64]>,
+    /// What has been fetched to learn of it, and of all the earlier ones that led to it.
+    pub(super) fetched_bytes: u64,
 }
 
 impl<M: Manifest> Default for Stored<M> {
@@ -102,7 +108,13 @@ impl<M: Manifest> Stored<M> {
         let mut files = Vec::from_iter(index.0.iter().flat_map(Pack::files).map(hash_of));
         files.sort_unstable();
         let (nesting, is_large) = (index.nesting(), size_bytes > SMALL_BYTES);
-        Stored { index: Arc::new(index), is_large, nesting, files: files.into() }
+        Stored {
+            index: Arc::new(index),
+            is_large,
+            nesting,
+            files: files.into(),
+            fetched_bytes: size_bytes,
+        }
     }
 
     /// Reads all of the index of `table`. One that is missing or damaged is empty.
@@ -110,11 +122,18 @@ impl<M: Manifest> Stored<M> {
         // The first reply may have been garbled on its way.
         for _ in 0..2 {
             let Some(object) = bucket.get(&index_key(table)).await? else { break };
-            if let Some(index) = Index::decode(&object.bytes) {
-                return Ok(Stored::new(index, object.size_bytes));
+            if let Some(stored) = Stored::decode(bucket.env(), object.bytes).await {
+                return Ok(stored);
             }
         }
         Ok(Stored::default())
+    }
+
+    /// The index in `object`, unless that is damaged. A large one takes long enough to hold up other requests.
+    pub(super) async fn decode(env: &Env, object: Bytes) -> Option<Self> {
+        let is_large = object.len() as u64 > SMALL_BYTES;
+        let decode = move || Some(Stored::new(Index::decode(&object)?, object.len() as u64));
+        if is_large { env.compute(decode).await } else { decode() }
     }
 
     /// Makes `index` that of `table`.
@@ -137,34 +156,78 @@ impl<M: Manifest> Stored<M> {
         bucket: &Bucket,
         table: &TableName,
     ) -> apiary_bucket::Result<Self> {
-        let mut next_bytes = self.is_large.then_some(FIRST_BYTES);
-        // Each attempt begins at the start, since the object may have been replaced meanwhile.
-        while let Some(bytes) = next_bytes {
-            match self.read_start(bucket, table, bytes).await? {
-                Ok(stored) => return Ok(stored),
-                Err(size_bytes) => next_bytes = Some(bytes * GROWTH).filter(|&it| it < size_bytes),
-            }
+        match self.is_large {
+            true => self.read_on(bucket, table, Start::default()).await,
+            false => Stored::read(bucket, table).await,
         }
-        Stored::read(bucket, table).await
     }
 
-    /// The present index of `table` if its first `bytes` have all that this one lacks, and otherwise its size.
-    pub(super) async fn read_start(
+    /// The same, if that has all that this one lacks within [`NEWS_BYTES`]. Otherwise those bytes.
+    pub(super) async fn read_news(
         &self,
         bucket: &Bucket,
         table: &TableName,
-        bytes: u64,
-    ) -> apiary_bucket::Result<Result<Self, u64>> {
-        let Some(start) = bucket.get_range(&index_key(table), 0..bytes).await? else {
+    ) -> apiary_bucket::Result<Result<Self, Start>> {
+        self.read_up_to(bucket, table, Start::default(), NEWS_BYTES).await
+    }
+
+    /// The same, given a `start` of it that is too short. No byte is read twice, unless the object is replaced or garbled.
+    pub(super) async fn read_on(
+        &self,
+        bucket: &Bucket,
+        table: &TableName,
+        mut start: Start,
+    ) -> apiary_bucket::Result<Self> {
+        while !start.is_a_dead_end {
+            let end = match start.bytes.len() as u64 {
+                0 => FIRST_BYTES,
+                read => NEWS_BYTES.max(read * GROWTH),
+            };
+            match self.read_up_to(bucket, table, start, end).await? {
+                Ok(stored) => return Ok(stored),
+                Err(longer) => start = longer,
+            }
+        }
+        let stored = Stored::read(bucket, table).await?;
+        Ok(Stored { fetched_bytes: self.fetched_bytes + stored.fetched_bytes, ..stored })
+    }
+
+    async fn read_up_to(
+        &self,
+        bucket: &Bucket,
+        table: &TableName,
+        mut start: Start,
+        end: u64,
+    ) -> apiary_bucket::Result<Result<Self, Start>> {
+        let range = start.bytes.len() as u64..end;
+        let Some(more) = bucket.get_range(&index_key(table), range).await? else {
             return Ok(Ok(Stored::default()));
         };
+        let size_bytes = more.size_bytes;
+        let is_replaced = start.size_bytes.replace(size_bytes).is_some_and(|it| it != size_bytes);
+        start.bytes.extend_from_slice(&more.bytes);
+        start.is_a_dead_end = is_replaced || end >= size_bytes;
         let head = next_frame::<Head>(&mut &start.bytes[..]);
         if head.is_some_and(|(_, nesting)| nesting == self.nesting) {
             return Ok(Ok(self.clone()));
         }
-        let index = self.index.updated_by(&start.bytes).ok_or(start.size_bytes);
-        Ok(index.map(|index| Stored::new(index, start.size_bytes)))
+        let (earlier, fetched_bytes) =
+            (Arc::clone(&self.index), self.fetched_bytes + start.bytes.len() as u64);
+        let update = move || match earlier.updated_by(&start.bytes) {
+            Some(index) => Ok(Stored { fetched_bytes, ..Stored::new(index, size_bytes) }),
+            None => Err(start),
+        };
+        Ok(bucket.env().compute(update).await)
     }
+}
+
+/// The first bytes of the object of an index.
+#[derive(Debug, Default)]
+pub(super) struct Start {
+    bytes: Vec<u8>,
+    size_bytes: Option<u64>,
+    /// Whether there are no more that go with these.
+    is_a_dead_end: bool,
 }
 
 impl<M: Manifest> Index<M> {

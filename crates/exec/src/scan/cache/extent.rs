@@ -31,12 +31,19 @@ pub(super) struct ObjectId(pub(super) u128);
 impl ObjectId {
     /// `None` if the file is not worth keeping.
     pub(super) fn of(file: &ScanFile) -> Option<ObjectId> {
-        (file.size_bytes >= MIN_FILE_BYTES).then(|| {
-            let (mut hasher, mut id) = (blake3::Hasher::new(), [0; 16]);
-            hasher.update(&file.size_bytes.to_le_bytes());
-            hasher.update(file.key.as_bytes()).finalize_xof().fill(&mut id);
-            ObjectId(u128::from_le_bytes(id))
-        })
+        (file.size_bytes >= MIN_FILE_BYTES).then(|| ObjectId::new(&file.key, file.size_bytes))
+    }
+
+    /// For a [named](super::named) copy. No file that is kept has its size.
+    pub(super) fn of_name(name: &str) -> ObjectId {
+        ObjectId::new(name, 0)
+    }
+
+    fn new(key: &str, size_bytes: u64) -> ObjectId {
+        let (mut hasher, mut id) = (blake3::Hasher::new(), [0; 16]);
+        hasher.update(&size_bytes.to_le_bytes());
+        hasher.update(key.as_bytes()).finalize_xof().fill(&mut id);
+        ObjectId(u128::from_le_bytes(id))
     }
 
     pub(super) fn extent(self, range: &Range<u64>) -> Extent {

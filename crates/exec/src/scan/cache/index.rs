@@ -99,7 +99,7 @@ impl Index {
     }
 
     /// The files that have some of `wanted`, in order.
-    fn overlapping(&self, wanted: Extent) -> impl Iterator<Item = Extent> {
+    pub(super) fn overlapping(&self, wanted: Extent) -> impl Iterator<Item = Extent> {
         let at = |start| Extent { start, end: 0, ..wanted };
         let before = self.entries.range(..at(wanted.start)).next_back();
         let files = before.into_iter().chain(self.entries.range(at(wanted.start)..at(wanted.end)));

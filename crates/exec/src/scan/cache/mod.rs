@@ -10,6 +10,7 @@
 
 mod extent;
 mod index;
+mod named;
 mod reads;
 
 use std::fs::{self, File};
@@ -145,17 +146,26 @@ impl Disk {
         &self,
         wanted: &[(&ScanFile, &[Range<u64>])],
     ) -> Vec<Option<Bytes>> {
+        self.wait_a_little_for_listing().await;
+        let mut extents = Vec::new();
+        for (file, ranges) in wanted {
+            let object = ObjectId::of(file);
+            extents.extend(ranges.iter().map(|range| Some(object?.extent(range))));
+        }
+        self.read(extents).await
+    }
+
+    async fn wait_a_little_for_listing(&self) {
         if !self.files.listed.is_cancelled() && self.files.env.now() < self.listing_due {
             let (files, left) = (Arc::clone(&self.files), self.listing_due - self.files.env.now());
             let wait = async move { files.env.timeout(left, files.listed.cancelled()).await };
             Task::from(self.io.spawn(wait)).await;
         }
-        let mut held = Vec::new();
-        for (file, ranges) in wanted {
-            let object = ObjectId::of(file);
-            let extents = ranges.iter().map(|range| Some(object?.extent(range)));
-            held.extend(extents.map(|wanted| Some((wanted?, self.files.touch(wanted?)?))));
-        }
+    }
+
+    async fn read(&self, extents: Vec<Option<Extent>>) -> Vec<Option<Bytes>> {
+        let held = extents.into_iter().map(|wanted| Some((wanted?, self.files.touch(wanted?)?)));
+        let held = Vec::from_iter(held);
         let count = held.len();
         let queue = match held.iter().flatten().map(|(wanted, _)| wanted.length()).sum() {
             0 => return vec![None; count],

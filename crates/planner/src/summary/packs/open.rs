@@ -23,6 +23,8 @@ pub const SMALL: u64 = 8;
 /// A file that is not settled has been left behind if it is this much older than the newest, or this large.
 const STRAY_AFTER_MS: i64 = 3_600_000;
 const MOST_YOUNG_BYTES: u64 = 4 << 20;
+/// With larger files than this as they are written, the node that tends the table could not keep up.
+const MOST_NEWEST_BYTES: u64 = 256 << 10;
 /// Only so many of the newest files are in a tier. There are more only while compaction or packing is behind.
 const MOST_FILES_OF_A_TIER: usize = 128;
 /// Asking for one more object is as much trouble as fetching this many bytes.
@@ -35,16 +37,20 @@ const LEAST_MEMBERS: usize = 3;
 const MOST_SOURCE_BYTES: u64 = 8 << 20;
 const MOST_FINE_SOURCE_BYTES: u64 = 4 << 20;
 
-/// Those of the `loose` files that may be in open packs at `now`, and the tier of each.
+/// Those of the `loose` files that may be in open packs at `now`, and the tier of each. Those that have yet to be merged are
+/// left out unless they come steadily, and the store `is_distant`.
 pub fn tiers<'a>(
     snapshot: &Snapshot,
     mut loose: Vec<&'a DataFile>,
-    now: i64,
+    (now, is_distant): (i64, bool),
 ) -> Vec<(Tier, &'a DataFile)> {
-    let table = snapshot.definition();
+    let (table, with_newest) =
+        (snapshot.definition(), is_distant && snapshot.is_steadily_written());
+    let is_newly_written =
+        |file: &DataFile| file.summaries().is_none() && file.size_bytes <= MOST_NEWEST_BYTES;
     loose.retain(|file| {
         skipping::span(table, file).is_some_and(|span| !is_ahead(&span, now))
-            && file.sorted_layout(table).is_some()
+            && (file.sorted_layout(table).is_some() || with_newest && is_newly_written(file))
     });
     let is_settled = |file: &DataFile| is_in_a_cell(file, table) && file.summaries().is_some();
     let most_rows = loose.iter().filter(|it| is_settled(it)).map(|it| it.rows).max();
@@ -53,6 +59,7 @@ pub fn tiers<'a>(
     let mut rooms = BTreeMap::new();
     let tiers = loose.into_iter().filter_map(|file| {
         let tier = match file.summaries() {
+            None if file.sorted_layout(table).is_none() => Tier::Newest,
             None => Tier::Raw,
             _ if is_settled(file) && Some(file.rows * SMALL) >= most_rows => Tier::Settled,
             _ if is_settled(file) || newest_ms - file.uploaded_ms() > STRAY_AFTER_MS => Tier::Stray,

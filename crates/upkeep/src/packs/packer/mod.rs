@@ -18,6 +18,7 @@ use futures::future::BoxFuture;
 use parking_lot::Mutex;
 
 use self::open_rounds::{BETWEEN_OPEN_ROUNDS, Desk};
+use super::aside::{Aside, Work};
 use super::closed::{Closer, Views};
 use super::making::{Backlog, Maker, PackKind, UpkeepRunner, Workshop};
 use super::open::OpenPacks;
@@ -62,7 +63,8 @@ pub struct Packer<K: Maker> {
     closer: Closer,
     renewer: Renewer,
     /// From making open packs.
-    rests: Rests<(TableName, PackKind)>,
+    rests: Rests<Work>,
+    aside: Aside<K::Manifest>,
     large_indexes: Mutex<BTreeMap<TableName, KeptIndex<K::Manifest>>>,
     desks: Mutex<BTreeMap<TableName, DeskUntil<K::Manifest>>>,
 }
@@ -112,6 +114,7 @@ impl<K: Maker> Packer<K> {
             pace,
             renewer: Renewer::default(),
             rests: Rests::default(),
+            aside: Aside::default(),
             large_indexes: Mutex::default(),
             desks: Mutex::default(),
         }

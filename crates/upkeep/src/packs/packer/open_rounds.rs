@@ -90,9 +90,11 @@ impl<K: Maker> Packer<K> {
         Desk { index, open }: &'a Desk<K::Manifest>,
         missing: &'a BTreeSet<String>,
     ) -> Stacking<'a, K> {
-        let (workshop, merger) = (&*self.workshop, self.compaction.as_ref().map(|it| &it.1));
-        let (rests, before) = (&self.rests, open.as_ref());
-        Stacking { workshop, merger, rests, views, index, before, missing }
+        let Packer { workshop, rests, aside, compaction, .. } = self;
+        let merger = compaction.as_ref().map(|it| &it.1);
+        let before =
+            open.as_ref().map(|it| it.after_merges(&views.whole, index).unwrap_or(it.clone()));
+        Stacking { workshop, merger, rests, aside, views, index, before, missing }
     }
 
     /// Brings the open packs of `desk` and of the bucket up to date. Says when to come back for any that have had to wait.
@@ -107,6 +109,7 @@ impl<K: Maker> Packer<K> {
         if open.is_some() || wait.is_some() {
             self.sweeper.note_use(views.whole.name());
         }
+        let open = open.map(|it| OpenPacks { version: views.whole.version().0, ..it });
         self.publish(views.whole.name(), desk, open).await?;
         Ok(wait)
     }
@@ -118,7 +121,9 @@ impl<K: Maker> Packer<K> {
         desk: &mut Desk<K::Manifest>,
         open: Option<OpenPacks<K::Manifest>>,
     ) -> Result<()> {
-        if open == desk.open {
+        let [new, old] =
+            [&open, &desk.open].map(|it| it.as_ref().map(|it| (&it.nesting, &it.records)));
+        if new == old {
             return Ok(());
         }
         for pack in desk.open.iter().flat_map(OpenPacks::packs) {
