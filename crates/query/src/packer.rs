@@ -10,7 +10,7 @@ use apiary_planner::summary::packs::{self as contents, Member, MergePlan, Pack, 
 use apiary_planner::summary::{Manifest, Summarised};
 use apiary_table::{DataFile, Snapshot, TableName, Tables};
 use apiary_upkeep::is_in_a_cell;
-use apiary_upkeep::packs::{self, Maker, Pace, PackKind, PartUploader, Tier};
+use apiary_upkeep::packs::{self, Maker, Pace, PackKind, PartUploader, Piece, Tier};
 use async_trait::async_trait;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -65,7 +65,21 @@ impl Maker for Rollups {
         members: &[Member],
         parts: &mut PartUploader,
     ) -> Result<Manifest> {
-        self.make(snapshot, members, parts, PackKind::Plain).await
+        self.merge_piece(snapshot, (members, Piece::WHOLE), parts).await
+    }
+
+    fn pieces(&self, snapshot: &Snapshot, members: &[Member], bytes: u64) -> usize {
+        let members = all_summarised(snapshot, members);
+        members.map_or(1, |it| MergePlan::new(snapshot, &it, PackKind::Plain).pieces(bytes))
+    }
+
+    async fn merge_piece(
+        &self,
+        snapshot: &Snapshot,
+        (members, piece): (&[Member], Piece),
+        parts: &mut PartUploader,
+    ) -> Result<Manifest> {
+        self.make(snapshot, members, parts, (PackKind::Plain, piece)).await
     }
 
     fn recent_files(&self) -> usize {
@@ -103,7 +117,8 @@ impl Maker for Rollups {
             }
             _ => member.clone(),
         });
-        let manifest = self.make(snapshot, &Vec::from_iter(members), parts, kind).await?;
+        let manifest =
+            self.make(snapshot, &Vec::from_iter(members), parts, (kind, Piece::WHOLE)).await?;
         match (kind, manifest.latest) {
             (PackKind::Cumulative(_), None) => {
                 Err(Error::unsupported("no series column divides the latest rows into shards"))
@@ -123,7 +138,7 @@ impl Rollups {
         snapshot: &Snapshot,
         members: &[Member],
         parts: &mut PartUploader,
-        kind: PackKind,
+        (kind, piece): (PackKind, Piece),
     ) -> Result<Manifest> {
         let (mut progress, mut restorations) = (None, 0..members.len());
         let mut first = Attempt::FIRST;
@@ -134,7 +149,8 @@ impl Rollups {
         first.class = if is_light { Class::Light } else { Class::Heavy };
         let mut attempt = first;
         loop {
-            match self.step(snapshot, (members, kind), progress.clone(), attempt.class).await {
+            match self.step(snapshot, (members, kind, piece), progress.clone(), attempt.class).await
+            {
                 Ok((next, objects)) => {
                     parts.upload(objects).await?;
                     if next.is_done {
@@ -157,7 +173,7 @@ impl Rollups {
     async fn step(
         &self,
         snapshot: &Snapshot,
-        (members, kind): (&[Member], PackKind),
+        (members, kind, piece): (&[Member], PackKind, Piece),
         progress: Option<Progress>,
         class: Class,
     ) -> Result<(Progress, Vec<Bytes>)> {
@@ -167,6 +183,7 @@ impl Rollups {
             snapshot: client.copy_of(snapshot).await?,
             members: Json(members.to_vec()),
             kind,
+            piece,
             progress: Json(progress),
         };
         let (Json(progress), objects) = permit.call(step).await?;
@@ -193,6 +210,7 @@ pub(crate) struct Merge {
     snapshot: Held<Snapshot>,
     members: Json<Vec<Member>>,
     kind: PackKind,
+    piece: Piece,
     /// `None` at first.
     progress: Json<Option<Progress>>,
 }
@@ -203,7 +221,7 @@ impl Call for Merge {
     async fn run(self, cx: Context) -> Result<Self::Reply> {
         let (snapshot, permit) = (self.snapshot.get()?, cx.permit()?);
         let members = all_summarised(&snapshot, &self.members.0).expect("each has a span");
-        let plan = MergePlan::new(&snapshot, &members, self.kind);
+        let plan = MergePlan::new(&snapshot, &members, self.kind).of_piece(self.piece);
         let mut progress = self.progress.0.unwrap_or_else(|| plan.begin(permit.memory_bytes()));
         let session = cx.resources().session(&permit);
         let step = async move {

@@ -78,7 +78,7 @@ fn is_at_rest(world: &World) -> Checked {
         ["packs", TABLE, name] => {
             name.split_once(".").is_some_and(|(stem, _)| stem != "index" && !packs.contains(stem))
         }
-        ["lanes" | "jobs" | "notices" | "partials", ..] => true,
+        ["lanes" | "jobs" | "notices" | "partials", ..] | ["packs", TABLE, "made", _] => true,
         _ => false,
     };
     match record.stored.keys().find(is_garbage) {

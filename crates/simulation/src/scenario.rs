@@ -124,6 +124,7 @@ impl Scenario {
                 fan_in: dice.roll(2..=3) as usize,
                 rest: dice.pick(&[250, 1_000].map(Duration::from_millis)),
                 grace: dice.seconds(3..=10),
+                ..Pace::default()
             }),
             has_bulky_outputs: dice.one_in(2),
             partitions: dice.pick(&[0, 0, 0, 0, 2, 4]),

@@ -1,5 +1,7 @@
 //! Handing a backlog of upkeep to the swarm, as a job that gives way to queries.
 
+use std::time::Duration;
+
 use apiary_bucket::{Bucket, Moment};
 use apiary_swarm::Member;
 use apiary_swarm::jobs::{Activity, Fault, Handle, Jobs, Kind, Spec, Stage};
@@ -52,14 +54,27 @@ impl Crew {
         results.map(|result| serde_json::from_slice(&result).map_err(Error::internal)).collect()
     }
 
-    /// The same for results in any form, which are of no use until they are returned. So stragglers are cancelled, and have none.
+    /// The same for results in any form, which are of no use until they are returned. So once the job has had its `patience`,
+    /// stragglers are cancelled, and have none.
     pub(crate) async fn share_most(
         &self,
         statement: String,
         plan: &impl Serialize,
         tasks: usize,
+        patience: Duration,
     ) -> Result<Vec<Option<Bytes>>> {
-        self.post(statement, plan, tasks).await?.wait_for_most().await.map_err(Error::internal)
+        let job = self.post(statement, plan, tasks).await?;
+        let results = tokio::select! {
+            biased;
+            all = job.wait(), if !patience.is_zero() => {
+                all.map(|all| all.into_values().flatten().map(Some).collect())
+            }
+            most = async {
+                self.member.bucket().env().sleep(patience).await;
+                job.wait_for_most().await
+            } => most,
+        };
+        results.map_err(Error::internal)
     }
 
     async fn post(&self, statement: String, plan: &impl Serialize, tasks: usize) -> Result<Handle> {

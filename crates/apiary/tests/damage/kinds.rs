@@ -93,6 +93,7 @@ pub(crate) const KINDS: &[Kind] = &[
     kind("packs/<t>/index.1", "packs/*/index.1", All, IsWorkedRound),
     kind("packs/<t>/index.open", "packs/*/index.open", All, CostsOnlyTime),
     kind("packs/<t>/<random>.members", "packs/t/000000000000000000000000000000aa.members", Planted("members"), CostsOnlyTime),
+    kind("packs/<t>/made/<task>.<random>", "packs/t/made/000000000000000000000000000000aa.000000000000000000000000000000bb", Planted("receipt"), CostsOnlyTime),
     kind("packs/<t>/fold", "packs/t/fold", Planted("fold"), CostsOnlyTime),
     kind("partials/<t>/<shape>.<first>.<last>.<cells>.<rows>.<random>.parquet", "partials/*.parquet", All, CostsOnlyTime),
     kind("hints/<t>/right-of-way-delete", "hints/t/right-of-way-delete", Planted("delete"), CostsOnlyTime),

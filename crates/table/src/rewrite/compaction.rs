@@ -16,7 +16,7 @@ use parking_lot::Mutex;
 use super::turns::Party;
 use super::{Swapper, Tally, Upload};
 use crate::commit::commit_request::Reason;
-use crate::data_file::{FileBuilder, Handling, Incompressible, Replacing, lineage};
+use crate::data_file::{FileBuilder, Handling, Incompressible, Replacing, heirs};
 use crate::ledger::{Change, Ledger, dates};
 use crate::recovery::bulk::unless_damaged;
 use crate::{
@@ -199,10 +199,7 @@ impl Compaction {
         let definition = self.snapshot.definition();
         let (mut upload, tally) =
             file.upload(&self.swapper, definition, &self.sorted_layout).await?;
-        upload
-            .add
-            .iter_mut()
-            .for_each(|add| add.tags.extend(lineage::tag(&self.inputs, definition)));
+        upload.add.iter_mut().for_each(|add| add.tags.extend(heirs::tag(&self.inputs, definition)));
         self.uploads.push(upload);
         self.rows_out += tally;
         Ok(())

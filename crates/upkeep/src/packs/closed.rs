@@ -60,8 +60,7 @@ impl<M: Manifest> Pack<M> {
     /// This pack as it is in the index once its files are a group of `fold`.
     fn closed_in(&self, fold: &mut Fold, snapshot: &Snapshot) -> Pack<M> {
         let file = |key| &**snapshot.file(key).expect("the pack holds");
-        let name = self.stem.rsplit('/').next().expect("any text has a last part");
-        let stand_in = fold.group(snapshot, name, &Vec::from_iter(self.files().map(file)));
+        let stand_in = fold.group(snapshot, self.name(), &Vec::from_iter(self.files().map(file)));
         Pack {
             closed_height: Some(self.height()),
             ..self.with_members(vec![Member::File(stand_in)])
@@ -151,9 +150,12 @@ pub(super) struct Closer {
 #[derive(Debug, Default)]
 struct Known {
     fold: Option<Fold>,
-    /// By the stem of each closed pack, the stems of the packs below it and how many parts they have.
-    below: BTreeMap<String, Arc<[(String, usize)]>>,
+    /// By the stem of each closed pack, the parts of the packs below it.
+    below: BTreeMap<String, Arc<[Parts]>>,
 }
+
+/// The stem of a pack, how many parts it has, and their keys if they have other stems.
+type Parts = (String, usize, Vec<String>);
 
 impl Closer {
     pub(super) fn new(bucket: Bucket, recent_files: usize) -> Closer {
@@ -259,7 +261,8 @@ impl Closer {
         let earlier = self.known.lock().remove(table).unwrap_or_default().below;
         let mut below = BTreeMap::new();
         for pack in index.closed() {
-            let describe = |it: &Pack<M>| (it.stem.clone(), it.manifest.parts());
+            let describe =
+                |it: &Pack<M>| (it.stem.clone(), it.manifest.parts(), it.part_keys.clone());
             let packs = match earlier.get(&pack.stem) {
                 Some(packs) => Some(Arc::clone(packs)),
                 None => pack.open(&self.bucket).await?.map(|open| {
@@ -267,8 +270,9 @@ impl Closer {
                 }),
             };
             let Some(packs) = packs else { continue };
-            let parts =
-                packs.iter().flat_map(|(stem, parts)| (0..*parts).map(|it| part_key(stem, it)));
+            let parts = packs.iter().flat_map(|(stem, parts, keys)| {
+                (0..*parts).map(|it| keys.get(it).cloned().unwrap_or_else(|| part_key(stem, it)))
+            });
             parts.chain([pack.members_key()]).for_each(|key| keep(key, pack.made_ms));
             below.insert(pack.stem.clone(), packs);
         }

@@ -1,22 +1,16 @@
-//! Making one pack on this node, for its own [`Packer`](super::Packer) or as a task of a job.
-//!
-//! A task only uploads parts. They are garbage until the node that posted the job lists them in the index.
+//! Making one pack on this node, for its own [`Packer`](super::Packer) or as a task of a [job](super::backlog).
 
 use std::fmt::Display;
 use std::ops::Range;
-use std::sync::Arc;
 
-use apiary_bucket::{Bucket, Moment};
-use apiary_swarm::jobs::{Activity, Assignment, Fault, Plan, Runner};
-use apiary_table::{DataFile, Error, FileChecksum, Snapshot, TableName, Tables};
+use apiary_bucket::Bucket;
+use apiary_table::{DataFile, FileChecksum, Snapshot, TableName, Tables};
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 
-use super::stored::{Name, Stored, frame};
 use super::{Manifest, Member, Pack, Tier, folder, part_key};
-use crate::Merger;
 
 /// Knows what is in summaries, and how to merge them.
 #[async_trait]
@@ -42,6 +36,21 @@ pub trait Maker: Send + Sync + 'static {
         members: &[Member<Self::Manifest>],
         parts: &mut PartUploader,
     ) -> Result<Self::Manifest, Self::Error>;
+
+    /// Into how many pieces to divide a pack of `members`, so that each is made from about so many bytes.
+    fn pieces(&self, _: &Snapshot, _members: &[Member<Self::Manifest>], _bytes: u64) -> usize {
+        1
+    }
+
+    /// Like [`Maker::merge`], for one piece of several.
+    async fn merge_piece(
+        &self,
+        snapshot: &Snapshot,
+        (members, _piece): (&[Member<Self::Manifest>], Piece),
+        parts: &mut PartUploader,
+    ) -> Result<Self::Manifest, Self::Error> {
+        self.merge(snapshot, members, parts).await
+    }
 
     /// The packs of a table are [closed](super::closed) only if it has more files than this.
     fn recent_files(&self) -> usize {
@@ -94,6 +103,29 @@ impl PackKind {
     }
 }
 
+/// One board's share of the parts of a pack.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Piece {
+    /// Which it is.
+    pub index: usize,
+    /// How many there are.
+    pub of: usize,
+}
+
+impl Piece {
+    /// The only one.
+    pub const WHOLE: Piece = Piece { index: 0, of: 1 };
+}
+
+/// Where a part is among the pieces of its pack.
+#[derive(Debug, Clone, Copy)]
+pub struct PartOfPiece {
+    /// The index of the piece.
+    pub piece: usize,
+    /// That of the part within it.
+    pub part: usize,
+}
+
 /// Uploads the parts of one pack. They are garbage until the index names the pack.
 #[derive(Debug)]
 pub struct PartUploader {
@@ -130,27 +162,70 @@ impl<K: Maker> Workshop<K> {
         members: &[Member<K::Manifest>],
         kind: PackKind,
     ) -> Option<Pack<K::Manifest>> {
-        let (table, pack) = (snapshot.name(), self.pack(snapshot, members, kind).await);
+        self.piece_or_warn(snapshot, members, (kind, Piece::WHOLE)).await
+    }
+
+    /// The same for one piece of it.
+    pub(super) async fn piece_or_warn(
+        &self,
+        snapshot: &Snapshot,
+        members: &[Member<K::Manifest>],
+        what: (PackKind, Piece),
+    ) -> Option<Pack<K::Manifest>> {
+        let (table, pack) = (snapshot.name(), self.pack(snapshot, members, what).await);
         pack.inspect_err(|error| tracing::warn!(%table, %error, "cannot pack summaries")).ok()
+    }
+
+    /// The pack that has been made in these `pieces`, unless they do not go together.
+    pub(super) fn join(
+        &self,
+        table: &TableName,
+        pieces: Vec<Pack<K::Manifest>>,
+    ) -> Option<Pack<K::Manifest>> {
+        let first = Pack { made_ms: self.now_ms(), ..pieces.first()?.clone() };
+        if pieces.len() == 1 {
+            return Some(first);
+        }
+        let (manifest, parts) =
+            Manifest::join(&Vec::from_iter(pieces.iter().map(|it| &it.manifest)))?;
+        let parts = || parts.iter().map(|it| (&pieces[it.piece], it.part));
+        Some(Pack {
+            stem: self.new_stem(table),
+            part_keys: parts().map(|(piece, part)| piece.key(part)).collect(),
+            checksums: parts()
+                .map(|(it, part)| it.checksums.get(part).copied())
+                .collect::<Option<_>>()?,
+            tail_bytes: parts()
+                .map(|(it, part)| it.tail_bytes.get(part).copied())
+                .collect::<Option<_>>()?,
+            manifest,
+            ..first
+        })
+    }
+
+    fn new_stem(&self, table: &TableName) -> String {
+        let env = self.bucket.env();
+        format!("{}/{:016x}{:016x}", folder(table), env.random_u64(), env.random_u64())
+    }
+
+    fn now_ms(&self) -> i64 {
+        self.bucket.store_time().timestamp_millis()
     }
 
     async fn pack(
         &self,
         snapshot: &Snapshot,
         members: &[Member<K::Manifest>],
-        kind: PackKind,
+        (kind, piece): (PackKind, Piece),
     ) -> Result<Pack<K::Manifest>, K::Error> {
         let spans = members.iter().filter_map(|member| self.maker.span(snapshot, member));
         let span = spans.reduce(|a, b| a.start.min(b.start)..a.end.max(b.end));
-        let (bucket, env) = (&self.bucket, self.bucket.env());
-        let stem = format!(
-            "{}/{:016x}{:016x}",
-            folder(snapshot.name()),
-            env.random_u64(),
-            env.random_u64()
-        );
-        let mut parts = PartUploader { bucket: bucket.bulk(), stem, checksums: Vec::new() };
+        let (bucket, stem) = (self.bucket.bulk(), self.new_stem(snapshot.name()));
+        let mut parts = PartUploader { bucket, stem, checksums: Vec::new() };
         let manifest = match kind {
+            PackKind::Plain if piece != Piece::WHOLE => {
+                self.maker.merge_piece(snapshot, (members, piece), &mut parts).await?
+            }
             PackKind::Plain => self.maker.merge(snapshot, members, &mut parts).await?,
             _ => self.maker.merge_open(snapshot, (members, kind), &mut parts).await?,
         };
@@ -165,7 +240,8 @@ impl<K: Maker> Workshop<K> {
         Ok(Pack {
             edition: editions.fold(K::EDITION, u32::min),
             stem: parts.stem,
-            made_ms: bucket.store_time().timestamp_millis(),
+            part_keys: Vec::new(),
+            made_ms: self.now_ms(),
             checksums: parts.checksums.iter().map(|it| it.and_then(FileChecksum::of_end)).collect(),
             tail_bytes: parts.checksums.iter().map(tail_bytes).collect(),
             manifest,
@@ -174,95 +250,5 @@ impl<K: Maker> Workshop<K> {
             closed_height: None,
             members: members.into(),
         })
-    }
-}
-
-/// The plan of a job, which has a task for each pack. A task's result is its pack without the members,
-/// or `null` if it could not be made. That is a [`frame`], since every node that looks for work reads it.
-#[derive(Serialize, Deserialize)]
-pub(super) struct Backlog {
-    table: TableName,
-    packs: Vec<Vec<Name>>,
-}
-
-impl Backlog {
-    pub(super) fn new<'a, M: 'a>(
-        table: TableName,
-        groups: impl Iterator<Item = &'a [Member<M>]>,
-    ) -> Backlog {
-        Backlog { table, packs: groups.map(|it| it.iter().map(Name::of).collect()).collect() }
-    }
-}
-
-/// Runs the jobs of packing, and leaves those of compaction to its merger.
-pub(super) struct UpkeepRunner<K>(pub(super) Arc<Workshop<K>>, pub(super) Merger);
-
-impl<K: Maker> Runner for UpkeepRunner<K> {
-    fn open(&self, plan: Bytes) -> Result<Arc<dyn Plan>, String> {
-        match serde_json::from_slice(&plan) {
-            Ok(backlog) => Ok(Arc::new(Job {
-                workshop: self.0.clone(),
-                backlog,
-                opened: self.0.bucket.env().now(),
-            })),
-            Err(_) => self.1.open(plan),
-        }
-    }
-}
-
-struct Job<K> {
-    workshop: Arc<Workshop<K>>,
-    backlog: Backlog,
-    opened: Moment,
-}
-
-impl<K: Maker> Job<K> {
-    /// The members that have these `names`, if they can all still be packed.
-    async fn members(
-        &self,
-        snapshot: &Snapshot,
-        names: &[Name],
-    ) -> apiary_table::Result<Option<Vec<Member<K::Manifest>>>> {
-        let Workshop { bucket, maker, .. } = &*self.workshop;
-        let stored = match names.iter().any(|name| matches!(name, Name::Stem(_))) {
-            true => Stored::<K::Manifest>::read(bucket, snapshot.name()).await?,
-            false => Stored::default(),
-        };
-        let packs = stored.index.by_stem();
-        let member = |name: &Name| {
-            let member = match name {
-                Name::File(key) => Member::File(key.clone()),
-                Name::Stem(stem) => Member::from(Pack::clone(packs.get(stem.as_str())?)),
-            };
-            let is_live = member.files().all(|key| snapshot.file(key).is_some());
-            (is_live && maker.span(snapshot, &member).is_some()).then_some(member)
-        };
-        Ok(names.iter().map(member).collect())
-    }
-
-    async fn pack(&self, names: &[Name]) -> Result<Option<Pack<K::Manifest>>, Fault> {
-        let snapshot = match self.workshop.tables.snapshot_for_upkeep(&self.backlog.table).await {
-            Err(Error::NotFound(_)) => return Ok(None),
-            snapshot => snapshot.map_err(crate::crew::fault)?,
-        };
-        let members = self.members(&snapshot, names).await.map_err(crate::crew::fault)?;
-        let Some(members) = members else { return Ok(None) };
-        // Failing the task would fail the job, and lose the packs that its other tasks have made.
-        let pack = self.workshop.pack_or_warn(&snapshot, &members, PackKind::Plain).await;
-        Ok(pack.map(|pack| pack.with_members(Vec::new())))
-    }
-}
-
-#[async_trait]
-impl<K: Maker> Plan for Job<K> {
-    async fn run(&self, assignment: Assignment) -> Result<Bytes, Fault> {
-        let names = self.backlog.packs.get(assignment.task.index);
-        let names = names.ok_or_else(|| Fault::Node("the job has no such pack".into()))?;
-        let pack = self.pack(names).await?;
-        Ok(frame(&pack).into())
-    }
-
-    async fn activity(&self) -> Option<Activity> {
-        Some(crate::crew::activity(&self.workshop.bucket, self.opened))
     }
 }

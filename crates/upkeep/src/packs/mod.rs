@@ -13,6 +13,7 @@
 //! [`Maker`], and is described by its [`Manifest`].
 
 mod aside;
+mod backlog;
 mod cache;
 mod card;
 mod closed;
@@ -21,6 +22,7 @@ mod heirs;
 mod making;
 mod open;
 mod packer;
+mod receipts;
 mod renewal;
 mod stacking;
 mod stored;
@@ -39,7 +41,7 @@ use serde::{Deserialize, Serialize};
 pub use self::cache::Packs;
 pub use self::card::Card;
 pub use self::courier::{Courier, OpenObject};
-pub use self::making::{Maker, PackKind, PartUploader};
+pub use self::making::{Maker, PackKind, PartOfPiece, PartUploader, Piece};
 pub use self::open::Tier;
 pub use self::packer::{Pace, Packer};
 
@@ -49,6 +51,11 @@ pub trait Manifest:
 {
     /// How many objects the pack has.
     fn parts(&self) -> usize;
+
+    /// That of a pack which was made in these [pieces](Piece), and where each of its parts is. `None` if they do not go together.
+    fn join(_pieces: &[&Self]) -> Option<(Self, Vec<PartOfPiece>)> {
+        None
+    }
 }
 
 /// The merged summaries of some files.
@@ -56,6 +63,9 @@ pub trait Manifest:
 pub struct Pack<M> {
     /// Its parts are `<stem>.<index>.parquet`. No stem is used twice, so they can be cached.
     stem: String,
+    /// If it was made in [pieces](Piece), its parts have the stems of those, and these keys.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    part_keys: Vec<String>,
     /// When it was made, by the store's clock.
     made_ms: i64,
     /// The [edition](Maker::EDITION) of the rules by which it was made, or any pack below it that is not closed, whichever is lower.
@@ -123,7 +133,7 @@ impl<M: Clone> Member<M> {
 impl<M: Clone> Pack<M> {
     fn keeping(&self, stems: &BTreeSet<&str>) -> Vec<Member<M>> {
         let members = self.members.iter().flat_map(|member| member.keeping(stems)).collect();
-        if !stems.contains(self.stem.as_str()) {
+        if !self.stems().any(|it| stems.contains(it)) {
             return members;
         }
         vec![Member::from(self.with_members(members))]
@@ -134,6 +144,7 @@ impl<M: Clone> Pack<M> {
     pub fn with_members(&self, members: Vec<Member<M>>) -> Pack<M> {
         Pack {
             stem: self.stem.clone(),
+            part_keys: self.part_keys.clone(),
             made_ms: self.made_ms,
             edition: self.edition,
             checksums: self.checksums.clone(),
@@ -155,7 +166,17 @@ impl<M> Pack<M> {
 
     /// Where one of its parts is in the bucket.
     pub fn key(&self, part: usize) -> String {
-        part_key(&self.stem, part)
+        self.part_keys.get(part).cloned().unwrap_or_else(|| part_key(&self.stem, part))
+    }
+
+    /// Its own stem, and that of each part.
+    fn stems(&self) -> impl Iterator<Item = &str> {
+        self.part_keys.iter().filter_map(|key| stem_of(key)).chain([self.stem.as_str()])
+    }
+
+    /// Its stem without the folder.
+    fn name(&self) -> &str {
+        self.stem.rsplit('/').next().expect("any text has a last part")
     }
 
     /// What tells that part from any other file.
@@ -259,6 +280,7 @@ mod tests {
         let (stem, checksums, tail_bytes) = (format!("packs/t/{stem}"), vec![], vec![]);
         Pack {
             stem,
+            part_keys: Vec::new(),
             made_ms: 0,
             edition: 0,
             checksums,

@@ -85,7 +85,7 @@ impl Renewer {
         if let Some(new) = &new {
             **top = top.replacing(&BTreeMap::from([(old.stem.as_str(), new)]));
             // It still holds, so a node whose index is old may yet read it.
-            sweeper.spare(&old.stem, USABLE_FOR);
+            old.stems().for_each(|stem| sweeper.spare(stem, USABLE_FOR));
         }
         Some(self.rests.begin(env, (table.clone(), began), new.as_ref()))
     }

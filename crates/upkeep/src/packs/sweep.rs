@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 
 use super::closed::{self, Closer};
 use super::open::{OpenPacks, open_key};
-use super::{Index, Manifest, folder, is_pack_key, stem_of};
+use super::{Index, Manifest, folder, is_pack_key, receipts, stem_of};
 
 #[derive(Debug)]
 pub(super) struct Sweeper {
@@ -53,6 +53,15 @@ impl Sweeper {
         self.spared.lock().insert(stem.to_owned(), self.bucket.env().now() + has_read + self.grace);
     }
 
+    pub(super) fn is_due(&self, table: &TableName) -> bool {
+        self.recent(table).is_none()
+    }
+
+    fn recent(&self, table: &TableName) -> Option<LastSweep> {
+        let last = self.last.lock().get(table).copied();
+        last.filter(|last| self.bucket.env().since(last.at) < self.grace)
+    }
+
     /// Reads the open packs of `table`. If that is due, deletes what neither they nor its `index` name. A query that was
     /// about to read it starts again.
     pub(super) async fn sweep_if_due<M: Manifest>(
@@ -66,8 +75,7 @@ impl Sweeper {
             true => Ok(None),
             false => OpenPacks::<M>::read(bucket, table).await,
         };
-        let last = self.last.lock().get(table).copied();
-        if let Some(last) = last.filter(|last| env.since(last.at) < self.grace) {
+        if let Some(last) = self.recent(table) {
             let (open, may_have_left_garbage) =
                 (open_unless(last.is_still_bare).await?, !last.is_still_bare);
             return Ok((Swept { missing, has_lost_members: false, may_have_left_garbage }, open));
@@ -75,7 +83,10 @@ impl Sweeper {
         let listed = bucket.list(&folder(table)).await?.into_iter();
         let listed = listed.map(|it| (it.key, it.last_modified.timestamp_millis()));
         let mut listed = BTreeMap::from_iter(listed.filter(|(key, _)| {
-            is_pack_key(key) || closed::is_own_key(table, key) || *key == open_key(table)
+            is_pack_key(key)
+                || closed::is_own_key(table, key)
+                || *key == open_key(table)
+                || receipts::task_and_stem(table, key).is_some()
         }));
         let is_still_bare = listed.is_empty();
         let open = open_unless(is_still_bare).await?;
@@ -91,11 +102,20 @@ impl Sweeper {
         }
         open.iter().for_each(|_| keep(open_key(table), now_ms));
         let has_lost_members = !closer.for_each_key(table, index, keep).await?;
+        let awaited = listed.iter().filter_map(|(key, written_ms)| {
+            let age = Duration::from_millis(now_ms.abs_diff(*written_ms));
+            let (_, stem) = receipts::task_and_stem(table, key)?;
+            (age < self.grace * receipts::GRACES_KEPT).then(|| [key.clone(), stem])
+        });
+        let awaited = BTreeSet::from_iter(awaited.flatten());
         let garbage = {
             let mut spared = self.spared.lock();
             spared.retain(|_, until| env.now() < *until);
             let old = listed.extract_if(.., |key, written_ms| {
-                is_old(*written_ms) && !stem_of(key).is_some_and(|stem| spared.contains_key(stem))
+                let is_spared = |stem| spared.contains_key(stem) || awaited.contains(stem);
+                is_old(*written_ms)
+                    && !awaited.contains(key)
+                    && !stem_of(key).is_some_and(is_spared)
             });
             Vec::from_iter(old.map(|(key, _)| key))
         };

@@ -5,12 +5,13 @@ use std::sync::Arc;
 
 use apiary_bucket::Verb;
 use apiary_bucket::sim::{Profile, SimStore};
-use apiary_table::{DataFile, Error, Result, Snapshot};
+use apiary_table::{Alteration, DataFile, Error, Result, Snapshot, SortedFile};
 use apiary_upkeep::packs::{
     Courier, Index, Maker, Manifest, Member, Pace, Pack, PackKind, Packer, Packs, PartUploader,
     Tier,
 };
 use apiary_upkeep::{Compactor, Upkeep, UpkeepTask};
+use arrow::datatypes::{DataType, Field};
 use async_trait::async_trait;
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -32,7 +33,7 @@ impl Manifest for Sources {
     }
 }
 
-/// Files of one row are young, and others settled. It makes no packs of rollups, and takes 20 s over a plain one.
+/// Files of one row are young, those of two settled, and others the newest. It makes no packs of rollups, and takes 20 s over a plain one.
 struct BySize;
 
 #[async_trait]
@@ -41,7 +42,7 @@ impl Maker for BySize {
     type Error = Error;
 
     fn settled_files<'a>(&self, snapshot: &'a Snapshot) -> Vec<&'a DataFile> {
-        snapshot.files().filter(|file| file.rows > 1).map(|file| &**file).collect()
+        snapshot.files().filter(|file| file.rows == 2).map(|file| &**file).collect()
     }
 
     fn span(&self, snapshot: &Snapshot, member: &Member<Sources>) -> Option<Range<i64>> {
@@ -72,7 +73,11 @@ impl Maker for BySize {
     }
 
     fn tiers<'a>(&self, _: &Snapshot, loose: Vec<&'a DataFile>) -> Vec<(Tier, &'a DataFile)> {
-        let tier = |file: &DataFile| if file.rows > 1 { Tier::Settled } else { Tier::Young };
+        let tier = |file: &DataFile| match file.rows {
+            1 => Tier::Young,
+            2 => Tier::Settled,
+            _ => Tier::Newest,
+        };
         loose.into_iter().map(|file| (tier(file), file)).collect()
     }
 
@@ -286,4 +291,93 @@ async fn a_courier_reads_the_open_packs_once_for_all_who_ask_and_the_cache_then_
     store.damage(OPEN, Some(object));
     packs.refresh_with(&table, garbled).await;
     assert_eq!(files_of_tops(&*index_of(&packs, &node).await), [files[0] + 1]);
+}
+
+/// Merges the files that have so many `rows` into some of `rows_each`.
+async fn merge(node: &Node, rows: u64, rows_each: usize) {
+    let snapshot = node.snapshot().await;
+    let inputs = snapshot.files().filter(|it| it.rows == rows).cloned().collect();
+    let (mut compaction, inputs) = node.tables.compact(&snapshot, inputs).await.unwrap();
+    let batches = inputs.into_iter().flat_map(|it| it.batches().unwrap()).map(Result::unwrap);
+    for batches in Vec::from_iter(batches).chunks(rows_each / rows as usize) {
+        let mut file = SortedFile::new(snapshot.definition(), None, None, 0).unwrap();
+        batches.iter().for_each(|batch| file.write(batch).unwrap());
+        compaction.add(file).await.unwrap();
+    }
+    compaction.commit().await.unwrap();
+}
+
+/// With a pack of four more files of three rows and two of four, and with nothing that tends it any more.
+async fn left_with_new_files() -> (SimStore, Node) {
+    let (store, node, _upkeep) = tended().await;
+    for (file, count) in (0..).zip([3, 3, 3, 3, 4, 4]) {
+        node.write(&rows(1_000 + 10 * file..1_000 + 10 * file + count)).await;
+    }
+    sleep(seconds(5)).await;
+    (store, node)
+}
+
+/// How many files the largest pack has that holds for a node which has just started.
+async fn most_files_packed(store: &SimStore, node: &Node) -> usize {
+    let (index, snapshot) = (on_a_new_node(store, node).await, node.snapshot().await);
+    let holding = index.0.iter().flat_map(|it| it.largest(&|it| it.holds_for(&snapshot)));
+    holding.map(Pack::file_count).max().unwrap()
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_pack_outlives_merges_of_its_files_and_no_change_to_their_rows() {
+    let (store, node) = left_with_new_files().await;
+    assert_eq!(most_files_packed(&store, &node).await, 17);
+    merge(&node, 3, 6).await;
+    assert_eq!(most_files_packed(&store, &node).await, 15);
+    merge(&node, 4, 8).await;
+    assert_eq!(most_files_packed(&store, &node).await, 14);
+    node.delete("q", |id| id == 1_000).await.unwrap();
+    assert_eq!(most_files_packed(&store, &node).await, 11);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_pack_does_not_outlive_a_merge_that_has_other_rows_too_or_other_columns() {
+    let (store, node) = left_with_new_files().await;
+    node.write(&rows(2_000..2_003)).await;
+    merge(&node, 3, 15).await;
+    assert_eq!(most_files_packed(&store, &node).await, 11);
+
+    let (store, node) = left_with_new_files().await;
+    merge(&node, 3, 12).await;
+    let alteration =
+        Alteration::default().add_column(&Field::new("x", DataType::Int64, true)).unwrap();
+    node.tables.alter(&node.snapshot().await, alteration, None).await.unwrap();
+    assert_eq!(most_files_packed(&store, &node).await, 11);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_plan_that_reads_ahead_is_led_to_a_pack_that_is_newer_than_its_version() {
+    let (store, node, _upkeep) = tended().await;
+    let early = node.snapshot().await;
+    node.write(&rows(1_000..1_003)).await;
+    sleep(seconds(5)).await;
+    let packs = Packs::<Sources>::new(store.connect().0, Pace::default());
+    let newest = index_of(&packs, &node).await.0[0].key(0);
+    let guessed = &packs.guessed_for(vec![&early]).await[&readings()].0[0];
+    assert!(guessed.key(0) == newest && guessed.holds_for(&early));
+    assert!(!packs.of(vec![&early]).await[&readings()].0[0].holds_for(&early));
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_newest_files_are_packed_while_an_inner_pack_is_stuck() {
+    let (store, node, _upkeep) = tended().await;
+    node.write(&rows(1_000..1_003)).await;
+    sleep(seconds(5)).await;
+    let is_first = Mutex::new(true);
+    node.link.hold_back(move |_, key| {
+        key.starts_with("packs/")
+            && key.ends_with(".parquet")
+            && std::mem::take(&mut *is_first.lock())
+    });
+    node.write(&rows(101..102)).await;
+    sleep(seconds(3)).await;
+    node.write(&rows(1_010..1_013)).await;
+    sleep(seconds(3)).await;
+    assert_eq!(files_of_tops(&*on_a_new_node(&store, &node).await), [14]);
 }

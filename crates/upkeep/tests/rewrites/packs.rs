@@ -9,12 +9,13 @@ use apiary_swarm::MemberConfig;
 use apiary_swarm::jobs::{Jobs, Kind};
 use apiary_table::{Alteration, DataFile, Error, Result, Snapshot, Tables};
 use apiary_upkeep::packs::{
-    Index, Maker, Manifest, Member, Pace, Pack, Packer, Packs, PartUploader,
+    Card, Index, Maker, Manifest, Member, Pace, Pack, Packer, Packs, PartUploader,
 };
 use apiary_upkeep::partials::{Limits, Partials};
 use apiary_upkeep::{Compactor, Merger, Upkeep, UpkeepTask};
 use async_trait::async_trait;
 use bytes::Bytes;
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 use tokio::time::sleep;
@@ -280,16 +281,19 @@ async fn a_pack_that_keeps_failing_holds_up_only_those_above_it() {
     assert!(packs[&readings()].0.iter().any(|it| it.file_count() > 2));
 }
 
-#[tokio::test(start_paused = true)]
-async fn the_packs_of_a_job_are_listed_without_waiting_for_a_straggler() {
+/// A tidy table of some files, and nothing that tends it.
+async fn loaded() -> (SimStore, Snapshot) {
     let (store, mut nodes) = farm(0, Profile::near(), 1, SENSOR_DATA).await;
     for file in 0..60 {
         nodes[0].write(&rows(file * 10_000..(file + 1) * 10_000)).await;
     }
     nodes[0].begin_upkeep();
     nodes[0].until_tidy(seconds(300)).await;
-    let snapshot = nodes.remove(0).snapshot().await;
-    let pace = Pace { fan_in: 2, ..Pace::default() };
+    (store, nodes.remove(0).snapshot().await)
+}
+
+/// The packers of eight new nodes that help each other.
+async fn swarm(store: &SimStore, pace: Pace) -> Vec<Packer<TroubledByTheFirst>> {
     let join = |_| {
         let (bucket, heartbeat) = (store.connect().0, Some(seconds(5)));
         let config = MemberConfig { site: "shed".into(), heartbeat };
@@ -303,6 +307,38 @@ async fn the_packs_of_a_job_are_listed_without_waiting_for_a_straggler() {
     };
     let packers = Vec::from_iter((0..8).map(join));
     sleep(seconds(120)).await;
+    packers
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_restart_of_every_node_loses_no_pack_that_a_job_had_made() {
+    let ((store, snapshot), pace) = (loaded().await, Pace { fan_in: 2, ..Pace::default() });
+    let packers = swarm(&store, pace).await;
+    let due = packers[0].pending(&snapshot).await.unwrap();
+    tokio::time::timeout(seconds(80), packers[0].tend(&readings())).await.unwrap_err();
+    drop(packers);
+    let made = parts(&store);
+    assert_eq!(made.len(), due - 1);
+
+    // The parts are older than the grace by the time of the next sweep.
+    sleep(seconds(600)).await;
+    let Node { member, tables, merger, jobs, .. } = &Node::start(&store);
+    let _helper = Node::start(&store);
+    sleep(seconds(120)).await;
+    let packer = Packer::new(tables.clone(), member.bucket().clone(), Blanks::<0>, pace)
+        .beside(&Compactor::new(member.clone(), merger.clone(), jobs.clone()));
+    packer.tend(&readings()).await.unwrap();
+    let packs = Packs::<MadeFor>::new(store.connect().0, pace).of(vec![&snapshot]).await;
+    let listed = Vec::from_iter(packs[&readings()].0.iter().map(|it| it.key(0)));
+    assert!(made.iter().all(|key| listed.contains(key)), "{made:?} {listed:?}");
+    assert_eq!((listed.len(), parts(&store).len()), (due, due));
+    assert_eq!(store.contents("packs/readings/made/").len(), 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_packs_of_a_job_are_listed_without_waiting_for_a_straggler() {
+    let ((store, snapshot), pace) = (loaded().await, Pace { fan_in: 2, ..Pace::default() });
+    let packers = swarm(&store, pace).await;
     let due = packers[0].pending(&snapshot).await.unwrap();
     assert!(due >= 4, "{due}");
     let round = tokio::time::timeout(seconds(600), packers[0].tend(&readings())).await;
@@ -418,7 +454,7 @@ async fn a_node_reads_only_the_packs_that_it_lacks_of_a_large_index() {
     assert_eq!(kilobytes_to_learn(vec![old(), pack_of_a_file(3_000)]).await, 4);
     assert_eq!(
         kilobytes_to_learn(vec![old(), pack_of_packs(3_020, "new", 3_000..3_020)]).await,
-        68
+        64
     );
     // A file of the new pack is replaced, and what is left of that is packed with the old one.
     let left = (3_001..3_020).map(pack_of_a_file).chain([old()]).map(|it| json!({ "pack": it }));
@@ -433,7 +469,55 @@ async fn a_node_reads_only_the_packs_that_it_lacks_of_a_large_index() {
         vec![early, old()]
     };
     kilobytes_to_learn(beside_old(5_000)).await;
-    assert!(kilobytes_to_learn(beside_old(5_001)).await <= 68);
+    assert!(kilobytes_to_learn(beside_old(5_001)).await <= 64);
+    // Many new packs cost no more than a few times their size, and no byte is read twice.
+    let many = [beside_old(5_001), vec![pack_of_packs(6_200, "many", 6_000..6_200)]].concat();
+    assert!(kilobytes_to_learn(many.clone()).await <= 576);
+    let other = vec![pack_of_packs(9_000, "other", 7_000..9_000)];
+    let whole = publish(&nodes[0], other.clone()).await.encode().len() as u64 >> 10;
+    assert_eq!(kilobytes_to_learn(other).await, whole);
+}
+
+#[derive(Debug, Default)]
+struct CardInMemory(Mutex<Option<Bytes>>);
+
+#[async_trait]
+impl Card for CardInMemory {
+    async fn read(&self, _: &str) -> Option<Bytes> {
+        self.0.lock().clone()
+    }
+
+    async fn write(&self, _: &str, bytes: Bytes) {
+        *self.0.lock() = Some(bytes);
+    }
+
+    fn note_use(&self, _: &str) {}
+}
+
+#[tokio::test(start_paused = true)]
+async fn after_a_restart_a_node_reads_only_what_its_card_lacks_of_a_large_index() {
+    let (store, nodes) = farm(0, Profile::near(), 1, SENSOR_DATA).await;
+    let (snapshot, card) = (nodes[0].snapshot().await, Arc::new(CardInMemory::default()));
+    let kilobytes_after_a_restart = async |published: Vec<Value>| {
+        let (published, (bucket, _link)) = (publish(&nodes[0], published).await, store.connect());
+        let packs = Packs::<MadeFor>::new(bucket.clone(), Pace { fan_in: 0, ..Pace::default() })
+            .with_card(Some(card.clone()));
+        assert!(*packs.of(vec![&snapshot]).await[&readings()] == published);
+        sleep(seconds(1)).await;
+        bucket.usage().bytes_read >> 10
+    };
+    let old = || pack_of_packs(1_000, "old", 0..1_000);
+    assert!(kilobytes_after_a_restart(vec![old()]).await > 1_000);
+    assert_eq!(kilobytes_after_a_restart(vec![old()]).await, 4);
+    assert_eq!(kilobytes_after_a_restart(vec![old(), pack_of_a_file(3_000)]).await, 4);
+
+    // A copy that is far behind is replaced, and one that is damaged is done without.
+    let later = || vec![old(), pack_of_packs(4_300, "new", 4_000..4_300)];
+    assert!((300..1_000).contains(&kilobytes_after_a_restart(later()).await));
+    assert_eq!(kilobytes_after_a_restart(later()).await, 4);
+    card.0.lock().as_mut().unwrap().truncate(500_000);
+    assert!(kilobytes_after_a_restart(later()).await > 1_300);
+    assert_eq!(kilobytes_after_a_restart(later()).await, 4);
 }
 
 #[tokio::test(start_paused = true)]

@@ -50,6 +50,24 @@ fn make_pipe(path: &Path) {
     rustix::fs::mknodat(CWD, path, FileType::Fifo, Mode::RWXU, 0).unwrap();
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_named_copy_replaces_the_last_outlives_a_restart_and_is_dropped_if_damaged() {
+    let dir = tempfile::tempdir().unwrap();
+    let (disk, long) = (open(dir.path(), 8 << 20), Bytes::from(vec![1; 2 * BACKLOG_BYTES]));
+    for bytes in [long, contents(2), contents(3)] {
+        disk.replace_copy("index", bytes.clone()).await;
+        assert_eq!(disk.last_copy("index").await, Some(bytes));
+    }
+    assert_eq!(disk.counts().held_bytes, 3 * BLOCK_BYTES);
+
+    let disk = open(dir.path(), 8 << 20);
+    assert_eq!(disk.last_copy("index").await, Some(contents(3)));
+    assert_eq!(disk.last_copy("another").await, None);
+    let path = disk.files.path(ObjectId::of_name("index").extent(&(0..RANGE_BYTES)));
+    File::options().write(true).open(path).unwrap().write_all(b"rubbish").unwrap();
+    assert_eq!(disk.last_copy("index").await, None);
+}
+
 // With time paused, no read is given up just because the machine is busy.
 #[tokio::test(start_paused = true)]
 async fn a_restart_keeps_what_fits_and_gives_none_of_it_to_another_file() {

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use apiary_dialect::session;
 use apiary_exec::scan::{ScanFile, skipping};
 use apiary_table::Snapshot;
-use apiary_upkeep::packs::PackKind;
+use apiary_upkeep::packs::{PackKind, Piece};
 use arrow::array::{AsArray, RecordBatch};
 use arrow::datatypes::{Schema, TimestampMicrosecondType as Micros};
 use bytes::Bytes;
@@ -23,7 +23,7 @@ use serde::{Deserialize, Serialize};
 use super::candidates::{Candidate, Kind};
 use super::from_rows::{self, ROWS_PER_CELL};
 use super::mergers::Merger;
-use super::{open, shards, unrepeated};
+use super::{open, pieces, shards, unrepeated};
 use crate::summary::bands::Bands;
 use crate::summary::build::{Outliers, PartWriter};
 use crate::summary::file_set::scan_of;
@@ -122,6 +122,18 @@ impl MergePlan {
             manifest,
             is_cumulative: matches!(kind, PackKind::Cumulative(_)),
         }
+    }
+
+    /// Into how many [pieces] to divide it, so that each is made from about so many `bytes`.
+    pub fn pieces(&self, bytes: u64) -> usize {
+        pieces::count(&self.candidates, bytes)
+    }
+
+    /// The plan for one `piece` of it.
+    #[must_use]
+    pub fn of_piece(mut self, piece: Piece) -> MergePlan {
+        pieces::keep(&mut self.candidates, piece);
+        self
     }
 
     /// Whether it could have no summary at all.

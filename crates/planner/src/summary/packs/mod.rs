@@ -6,6 +6,7 @@ mod from_rows;
 mod merge;
 mod mergers;
 mod open;
+mod pieces;
 mod places;
 mod shards;
 mod unrepeated;
@@ -29,5 +30,9 @@ pub type Indexes = packs::Indexes<Manifest>;
 impl packs::Manifest for Manifest {
     fn parts(&self) -> usize {
         self.objects()
+    }
+
+    fn join(pieces: &[&Manifest]) -> Option<(Manifest, Vec<packs::PartOfPiece>)> {
+        Manifest::of_pieces(pieces)
     }
 }

@@ -1,13 +1,22 @@
 //! A pack's large summaries are divided into shards, and those over many days also have a cell for the whole span.
 
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use apiary_planner::summary::packs::Index;
+use apiary_query::Spreading;
+use apiary_swarm::jobs::{Jobs, Kind};
+use apiary_table::TableName;
+use apiary_upkeep::packs::{Manifest, Pace};
+use apiary_upkeep::{Compactor, Merger, UpkeepTask};
+
 use super::packs::pack;
 use super::{check, compact_into, explain};
 use crate::{Node, store};
 
 /// Eight days of 120 sensors. Many empty columns make a cell so wide that a shard holds few.
 /// Sensor 7 moves every day, and sensor 8 has no field.
-async fn wide_farm() -> Node {
-    let node = Node::start(&store());
+async fn load_wide_farm(node: &Node) {
     let spare: String = (0..150).map(|number| format!(", spare{number} DOUBLE")).collect();
     let create = format!(
         "CREATE TABLE readings (ts TIMESTAMP, field INT, sensor VARCHAR, moisture DOUBLE, rssi INT{spare})
@@ -24,14 +33,55 @@ async fn wide_farm() -> Node {
              FROM generate_series(0, 119) AS sensors(n), generate_series(0, 399) AS steps(step)"
         );
         node.ask(&insert).await.unwrap();
-        compact_into(&node, Some(day * 24..day * 24 + 24)).await;
+        compact_into(node, Some(day * 24..day * 24 + 24)).await;
     }
-    pack(&node).await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_pack_that_the_swarm_makes_in_pieces_changes_no_answer() {
+    let store = store();
+    let nodes = [(); 2].map(|()| Node::start(&store));
+    load_wide_farm(&nodes[0]).await;
+    let pace = Pace { fan_in: 2, rest: Duration::ZERO, piece_bytes: 1, ..Pace::default() };
+    let mut packers = Vec::new();
+    for Node { engine, tables, bucket, .. } in &nodes {
+        let (packer, member) = (engine.packer().at(pace), tables.member().clone());
+        let merger = Merger::new(tables.clone(), bucket.clone(), 8 << 20, 1);
+        let runners = BTreeMap::from([(Kind::Upkeep, packer.runner(merger.clone()))]);
+        member.joined().await;
+        let jobs = Jobs::start(member.clone(), 4, runners);
+        packers.push(packer.beside(&Compactor::new(member, merger, jobs)));
+    }
+    nodes[0].tables.member().fresh_roster().await.unwrap();
+    for _height in 1..=3 {
+        packers[0].tend(&TableName::parse("readings").unwrap()).await.unwrap();
+    }
+    let index = store.contents("packs/readings/index.1").into_values().next().unwrap();
+    let [top] = &Index::decode(&index).unwrap().0[..] else { panic!("one pack has all") };
+    let stems = (0..top.manifest.parts()).map(|it| top.key(it).split('.').next().map(String::from));
+    assert!(top.file_count() == 8 && BTreeSet::from_iter(stems).len() > 2);
+
+    let (node, spread) = (Node::start(&store), Node::start(&store).spreading(Spreading::Always));
+    for sql in [
+        "SELECT date_trunc('hour', ts), sensor, avg(moisture) FROM readings GROUP BY 1, 2",
+        "SELECT date_trunc('hour', ts), max(rssi) FROM readings WHERE sensor = 's119' GROUP BY 1",
+        "SELECT date_trunc('day', ts), field, count(*) FROM readings WHERE moisture > 0 GROUP BY 1, 2",
+        "SELECT sensor, median(rssi) FROM readings GROUP BY 1",
+        "SELECT DISTINCT ON (sensor) sensor, ts, moisture FROM readings ORDER BY sensor, ts DESC",
+    ] {
+        assert!(check(&node, sql).await && check(&spread, sql).await, "{sql}");
+        let plan = explain(&node, sql).await;
+        assert!(plan.starts_with("readings, 8 files") && plan.ends_with("packed"), "{sql}: {plan}");
+    }
+    let lost = (0..top.manifest.parts()).find(|&it| store.contents(&top.key(it)).is_empty());
+    assert_eq!(lost, None, "a reader deletes a part that is not what the index says");
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn shards_and_whole_spans_change_no_answer_and_one_series_opens_one_shard() {
-    let node = wide_farm().await;
+    let node = Node::start(&store());
+    load_wide_farm(&node).await;
+    let node = pack(&node).await;
     let shards_opened_for = async |filter: &str| {
         let sql = format!(
             "SELECT date_trunc('hour', ts), sensor, count(*), avg(moisture), stddev(rssi), sum(rssi)

@@ -19,11 +19,12 @@ use parking_lot::Mutex;
 
 use self::open_rounds::{BETWEEN_OPEN_ROUNDS, Desk};
 use super::aside::{Aside, Work};
+use super::backlog::{Order, UpkeepRunner};
 use super::closed::{Closer, Views};
-use super::making::{Backlog, Maker, PackKind, UpkeepRunner, Workshop};
+use super::making::{Maker, PackKind, Workshop};
 use super::open::OpenPacks;
 use super::renewal::{Renewer, Rests};
-use super::stored::{Stored, next_frame};
+use super::stored::Stored;
 use super::sweep::{Sweeper, Swept};
 use super::{Index, Manifest, Member, Pack};
 use crate::crew::Crew;
@@ -44,11 +45,14 @@ pub struct Pace {
     pub rest: Duration,
     /// How long a pack outlives its place in the index, and how long a listing may fail to show it.
     pub grace: Duration,
+    /// A high pack is made in [pieces](super::Piece), each from about this much. That takes a board half a minute.
+    pub piece_bytes: u64,
 }
 
 impl Default for Pace {
     fn default() -> Pace {
-        Pace { fan_in: 8, rest: Duration::from_secs(5), grace: Duration::from_secs(300) }
+        let [rest, grace] = [5, 300].map(Duration::from_secs);
+        Pace { fan_in: 8, rest, grace, piece_bytes: 48 << 20 }
     }
 }
 
@@ -120,6 +124,12 @@ impl<K: Maker> Packer<K> {
         }
     }
 
+    /// The same at another `pace`.
+    #[must_use]
+    pub fn at(self, pace: Pace) -> Self {
+        Packer { sweeper: Sweeper::new(self.workshop.bucket.clone(), pace.grace), pace, ..self }
+    }
+
     /// What runs this node's share of all jobs of upkeep, whether they make packs or are for `merger`.
     pub fn runner(&self, merger: Merger) -> Arc<dyn Runner> {
         Arc::new(UpkeepRunner(self.workshop.clone(), merger))
@@ -163,7 +173,17 @@ impl<K: Maker> Packer<K> {
     ) -> apiary_table::Result<Round> {
         let (bucket, index) = (&self.workshop.bucket, self.index(table).await?);
         let before = Arc::clone(&index.index);
-        let (swept, open) = self.sweeper.sweep_if_due(table, &before, &self.closer).await?;
+        let sweep = Box::pin(self.sweeper.sweep_if_due(table, &before, &self.closer));
+        // Listing the parts of a large table takes half a minute.
+        let (swept, open) = match index.is_large && self.sweeper.is_due(table) {
+            true => {
+                let open = OpenPacks::read(bucket, table).await?;
+                let (mut desk, missing) = (Desk { index: index.clone(), open }, BTreeSet::new());
+                let rounds = self.with_open_rounds((table, &mut desk), &missing, sweep);
+                (Box::pin(rounds).await?.0, desk.open)
+            }
+            false => sweep.await?,
+        };
         let mut desk = Desk { index, open: open.clone() };
         let (after, again) = match &snapshot {
             None => (Index::default(), None),
@@ -345,27 +365,25 @@ impl<K: Maker> Packer<K> {
         row: &[Member<K::Manifest>],
         groups: &[Range<usize>],
     ) -> Vec<Option<Pack<K::Manifest>>> {
-        let (table, crew) = (snapshot.name(), self.compaction.as_ref().map(|(crew, _)| crew));
+        let groups = Vec::from_iter(groups.iter().map(|group| &row[group.clone()]));
         // The nodes of a job know nothing of stand-ins.
-        let mut members = groups.iter().flat_map(|it| &row[it.clone()]);
-        let has_stand_ins = members.any(|it| it.files().any(DataFile::is_key_of_a_stand_in));
-        let Some(crew) = crew.filter(|it| it.is_worth_waking_for(groups.len()) && !has_stand_ins)
-        else {
-            let mut made = Vec::new();
-            for group in groups.iter().take(PACKS_PER_ROUND) {
-                let members = &row[group.clone()];
-                made.push(self.workshop.pack_or_warn(snapshot, members, PackKind::Plain).await);
-            }
-            return made;
-        };
-        let groups = &groups[..groups.len().min(crew.capacity())];
-        let backlog = Backlog::new(table.clone(), groups.iter().map(|it| &row[it.clone()]));
-        let results = crew.share_most(format!("packing of {table}"), &backlog, groups.len()).await;
-        let results = results.unwrap_or_else(|error| {
-            tracing::warn!(%table, %error, "packs left unmade");
-            vec![None]
-        });
-        results.iter().map(|result| next_frame(&mut &result.as_ref()?[..])?).collect()
+        let has_stand_ins = (groups.iter().copied().flatten())
+            .any(|member| member.files().any(DataFile::is_key_of_a_stand_in));
+        if let Some((crew, _)) = self.compaction.as_ref().filter(|_| !has_stand_ins)
+            && let order =
+                Order::new((&self.workshop, crew), snapshot, &groups, self.pace.piece_bytes)
+            && crew.is_worth_waking_for(order.tasks())
+        {
+            return order.carry_out(crew).await.unwrap_or_else(|error| {
+                tracing::warn!(table = %snapshot.name(), %error, "packs left unmade");
+                vec![None]
+            });
+        }
+        let mut made = Vec::new();
+        for members in groups.into_iter().take(PACKS_PER_ROUND) {
+            made.push(self.workshop.pack_or_warn(snapshot, members, PackKind::Plain).await);
+        }
+        made
     }
 
     /// `packs`, and the `files` that are in none of them, in order of time. A pack that no longer

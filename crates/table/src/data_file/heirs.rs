@@ -1,7 +1,7 @@
 //! Which files a small merge was made of, so that what is known of their rows outlives them.
 //!
 //! Each output has a tag with the sum of a hash for each input, and with how many rows those had. A [compaction](crate::Compaction)
-//! commits only if its outputs have just the rows of its inputs. The hashes cover the columns too, since a merge leaves out
+//! commits only if its outputs have just the rows of its inputs. The hashes cover the table's id and columns too, since a merge leaves out
 //! those that have been dropped. A copy of an output that has other rows does not inherit the tag.
 
 use std::collections::BTreeMap;
@@ -20,7 +20,8 @@ const MOST_MERGES: usize = 8;
 
 fn sum_of<'a>(keys: impl Iterator<Item = &'a str>, table: &Definition) -> u64 {
     let columns = table.schema.fields().iter().map(|it| (it.name(), it.data_type()));
-    let seed = XxHash64::oneshot(0, format!("{:?}", Vec::from_iter(columns)).as_bytes());
+    let seed =
+        XxHash64::oneshot(0, format!("{} {:?}", table.id, Vec::from_iter(columns)).as_bytes());
     keys.map(|key| XxHash64::oneshot(seed, key.as_bytes())).fold(0, u64::wrapping_add)
 }
 
@@ -33,7 +34,7 @@ pub(crate) fn tag(inputs: &[Arc<DataFile>], table: &Definition) -> Option<(Strin
 }
 
 impl DataFile {
-    fn lineage(&self) -> Option<(u64, u64)> {
+    fn merge(&self) -> Option<(u64, u64)> {
         let (sum, rows) = self.tags().get(TAG)?.split_once('/')?;
         Some((u64::from_str_radix(sum, 16).ok()?, rows.parse().ok()?))
     }
@@ -45,8 +46,8 @@ impl DataFile {
         table: &Definition,
     ) -> Option<Vec<&'a DataFile>> {
         let mut merges = BTreeMap::<_, Vec<_>>::new();
-        for (lineage, file) in files.filter_map(|file| Some((file.lineage()?, file))) {
-            merges.entry(lineage).or_default().push(file);
+        for (merge, file) in files.filter_map(|file| Some((file.merge()?, file))) {
+            merges.entry(merge).or_default().push(file);
         }
         merges.retain(|&(_, rows), outputs| outputs.iter().map(|it| it.rows).sum::<u64>() == rows);
         let (merges, wanted) = (Vec::from_iter(merges), sum_of(gone.iter().copied(), table));
