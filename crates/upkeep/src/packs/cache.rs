@@ -218,7 +218,7 @@ impl<M: Manifest> Packs<M> {
         earlier: &Stored<M>,
         open: Option<&OpenPacks<M>>,
         may_lag: bool,
-    ) -> apiary_bucket::Result<Result<Stored<M>, Start>> {
+    ) -> apiary_bucket::Result<std::result::Result<Stored<M>, Start>> {
         let bucket = &self.bucket;
         Ok(match open {
             Some(open) if open.goes_with(earlier) => Ok(earlier.clone()),
