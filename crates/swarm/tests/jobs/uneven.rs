@@ -37,6 +37,8 @@ const EASED_BEGINNING: Duration = Duration::from_millis(160);
 const TIME_TO_PLAN: Duration = Duration::from_millis(400);
 /// Beside users and upkeep, so many boards in a thousand are so many times slower for one scan.
 const HICCUPS: [(u64, u32); 3] = [(5, 5), (25, 3), (100, 2)];
+/// The same for tasks of a quarter of a second, as the records of the whole farm have it.
+const HICCUPS_OF_SHORT_TASKS: [(u64, u32); 5] = [(3, 25), (10, 14), (30, 8), (100, 4), (300, 2)];
 const DOOMED_SHED: usize = 3;
 
 #[derive(Clone, Copy)]
@@ -47,6 +49,12 @@ struct Tile {
     time: Duration,
     /// It takes so many times what the plan expects.
     surprise: u32,
+}
+
+impl Tile {
+    fn bytes(&self) -> u64 {
+        self.holders.map_or(TAIL_PIECE_BYTES, |_| TILE_BYTES)
+    }
 }
 
 /// One scan's plan, and what has become of it.
@@ -67,7 +75,7 @@ struct Shared {
     tiles_fetched: AtomicU32,
     /// Whether tasks take no time at all.
     is_trivial: AtomicBool,
-    has_hiccups: AtomicBool,
+    hiccups: Mutex<&'static [(u64, u32)]>,
     /// GETs and PUTs, by the kind of their keys.
     requests: Mutex<BTreeMap<String, [u64; 2]>>,
 }
@@ -113,9 +121,9 @@ impl Runner for Scanner {
         let deal = self.0.shared.deals.lock()[add([&plan]) as usize].clone();
         let (for_tasks, for_parts, activity) = Default::default();
         let (board, mut hiccup) = (self.0.clone(), 1);
-        if board.shared.has_hiccups.load(Relaxed) {
+        if let hiccups @ [_, ..] = *board.shared.hiccups.lock() {
             let lot = board.bucket.env().random_u64() % 1_000;
-            hiccup = HICCUPS.iter().find(|it| lot < it.0).map_or(1, |it| it.1);
+            hiccup = hiccups.iter().find(|it| lot < it.0).map_or(1, |it| it.1);
         }
         Ok(Arc::new(Scan { board, deal, hiccup, for_tasks, for_parts, activity }))
     }
@@ -166,7 +174,7 @@ impl Scan {
             |tile: &&Tile| part.is_none_or(|it| it.node == self.other_holder(task, tile));
         let mut sum = 0;
         for tile in self.deal.tasks[task.index].1.iter().filter(is_wanted) {
-            let bytes = tile.holders.map_or(TAIL_PIECE_BYTES, |_| TILE_BYTES);
+            let bytes = tile.bytes();
             if tile.holders.is_none_or(|holders| !holders.contains(&board.number)) {
                 board.shared.tiles_fetched.fetch_add(tile.holders.is_some().into(), Relaxed);
                 let bucket = if is_urgent { board.bucket.clone() } else { board.bucket.bulk() };
@@ -197,7 +205,14 @@ impl Plan for Scan {
     }
 
     fn cached_bytes(&self, task: TaskId) -> u64 {
-        TILES_PER_BOARD as u64 * TILE_BYTES * u64::from(task.stage == 0)
+        let bytes = |(_, tiles): &(usize, Vec<Tile>)| tiles.iter().map(Tile::bytes).sum::<u64>();
+        if task.stage > 0 {
+            return 0;
+        }
+        if std::env::var("OWN_BYTES").is_ok() {
+            return bytes(&self.deal.tasks[task.index]);
+        }
+        self.deal.tasks.iter().map(bytes).sum::<u64>() / self.deal.tasks.len() as u64
     }
 
     fn parts(&self, task: TaskId) -> Vec<Option<u64>> {
@@ -403,9 +418,9 @@ impl Farm {
         let mut notice = node.0.notice(None);
         notice.give(self.nodes.len());
         let ((spec, deal), ()) = tokio::join!(self.plan(node), env.sleep(TIME_TO_PLAN));
-        let (posted, tiles) = (env.now(), self.tiles.len() as u64);
+        let posted = env.now();
         let results = notice.submit(spec).await.unwrap().wait().await.unwrap();
-        assert_eq!(add(&results[&1]), tiles * (tiles + 1) / 2);
+        assert_eq!(add(&results[&1]), self.tiles.iter().map(|it| it.number).sum::<u64>());
         let mut ends = Vec::from_iter(deal.ends.lock().values().map(|&at| at - posted));
         ends.sort();
         let [half, nine_tenths, last] =
@@ -473,7 +488,7 @@ async fn slow_boards_hold_up_only_the_first_scans_that_meet_them() {
 #[tokio::test(start_paused = true)]
 async fn the_last_task_ends_soon_after_most_while_some_boards_are_slow_and_others_have_hiccups() {
     let farm = Farm::start().await;
-    farm.shared.has_hiccups.store(true, Relaxed);
+    *farm.shared.hiccups.lock() = &HICCUPS;
     farm.slow_down();
     farm.ask("the first to meet them", 2, 3).await;
     let later = farm.ask("later", 2, 5).await;
@@ -481,6 +496,19 @@ async fn the_last_task_ends_soon_after_most_while_some_boards_are_slow_and_other
     let again = farm.ask("minutes later", 2, 5).await;
     assert!(later.tail().max(again.tail()) < 4.5);
     assert!(farm.shared.deals.lock().last().unwrap().eased.len() < farm.nodes.len() / 5);
+}
+
+/// Most of the farm's scans are like these: of two months, with tasks that are short beside what may hold a board up.
+#[tokio::test(start_paused = true)]
+async fn late_tasks_of_short_scans_are_made_up_for_sooner_than_a_round_could() {
+    let mut farm = Farm::start().await;
+    farm.tiles.retain(|tile| tile.number % 3 == 0);
+    farm.tiles.iter_mut().for_each(|tile| tile.time /= 2);
+    *farm.shared.hiccups.lock() = &HICCUPS_OF_SHORT_TASKS;
+    farm.slow_down();
+    farm.ask("the first short scans", 2, 4).await;
+    let later = farm.ask("short scans", 2, 10).await;
+    assert!(later.tail() < 2.5);
 }
 
 #[tokio::test(start_paused = true)]
