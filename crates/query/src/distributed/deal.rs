@@ -27,6 +27,8 @@ pub(super) type Deals = BTreeMap<Dealt, Deal>;
 pub(super) struct Deal {
     /// One for each unit.
     tasks: Vec<u16>,
+    /// Those of each task.
+    rows: Vec<u64>,
     /// All the units, as far as their holders go by them.
     runs: Vec<Run>,
 }
@@ -55,13 +57,25 @@ impl Deal {
             units: units.len(),
             placed: units[0].placed_among.map(|among| (units[0].name, among)),
         };
-        let tasks = homes::task_of_each(units, readers, homes, slack_rows).into_iter();
+        let tasks = homes::task_of_each(units, readers, homes, slack_rows);
+        let mut rows = vec![0; homes.len()];
+        units.iter().zip(&tasks).for_each(|(unit, &task)| rows[task] += unit.rows);
         Deal {
-            tasks: tasks
+            rows,
+            tasks: tasks.into_iter()
                 .map(|it| it.try_into().expect("a stage has a few thousand at most"))
                 .collect(),
             runs: units.chunk_by(follows).map(run).collect(),
         }
+    }
+
+    /// Each unit with its task. All that it says of the unit is where that is placed.
+    fn units(&self) -> impl Iterator<Item = (usize, Unit)> {
+        let units = self.runs.iter().flat_map(|Run { units, placed }| {
+            let (first, placed_among) = (placed.map_or(0, |it| it.0), placed.map(|it| it.1));
+            (0..*units as u64).map(move |it| Unit { name: first.wrapping_add(it), rows: 0, placed_among })
+        });
+        self.tasks.iter().map(|&task| task.into()).zip(units)
     }
 
     /// For each unit, `None` unless it falls to `task`. Otherwise the node, other than `home`, whose card has it.
@@ -70,20 +84,22 @@ impl Deal {
         (task, home): (usize, Option<Home>),
         sizes: &Sizes,
     ) -> impl Iterator<Item = Option<Option<u64>>> {
-        let units =
-            self.runs.iter().flat_map(|run| (0..run.units as u64).map(|it| (run.placed, it)));
-        self.tasks.iter().zip(units).map(move |(&its, (placed, number))| {
-            (usize::from(its) == task).then(|| {
-                let (first, among) = placed?;
-                let unit =
-                    Unit { name: first.wrapping_add(number), rows: 0, placed_among: Some(among) };
-                Some(placement::other_reader(&unit, home?, sizes)?.node)
-            })
+        self.units().map(move |(its, unit)| {
+            (its == task).then(|| Some(placement::other_reader(&unit, home?, sizes)?.node))
         })
     }
 }
 
 impl Stage {
+    /// The part of the bytes of its scans that falls to `task`, going by rows.
+    pub(super) fn bytes_of(&self, task: usize) -> u64 {
+        let rows = |of: &dyn Fn(&[u64]) -> u64| self.deals.values().map(|it| of(&it.rows)).sum::<u64>();
+        match (rows(&|rows| rows[task]), rows(&|rows| rows.iter().sum())) {
+            (_, 0) => self.scan_bytes / self.scan_tasks as u64,
+            (own, all) => (u128::from(self.scan_bytes) * u128::from(own) / u128::from(all)) as u64,
+        }
+    }
+
     /// Which of so many `units` fall to `task`, or to that `part` of it which has this [node](apiary_swarm::jobs::Part::node).
     pub(super) fn units_of(
         &self,
@@ -110,5 +126,18 @@ impl StagedPlan {
         let task = (index, homes.get(index).copied());
         let nodes = deals.values().flat_map(|deal| deal.of_task(task, &self.sizes)).flatten();
         BTreeSet::from_iter(nodes).into_iter().collect()
+    }
+
+    /// The tasks of `stage` that have one of those parts for `node`.
+    pub fn tasks_with_parts_at(&self, node: u64, stage: usize) -> Vec<usize> {
+        let sizes = &self.sizes;
+        let home = sizes.homes.iter().chain(&sizes.away).find(|home| home.node == node);
+        let (Some(&home), Some(Stage { homes, deals, has_parts: true, .. })) = (home, self.stages.get(stage)) else {
+            return Vec::new();
+        };
+        let held = deals.values().flat_map(Deal::units).filter(|(task, unit)| {
+            placement::may_hold(unit, home, sizes) && placement::other_reader(unit, homes[*task], sizes) == Some(home)
+        });
+        BTreeSet::from_iter(held.map(|(task, _)| task)).into_iter().collect()
     }
 }

@@ -29,11 +29,27 @@ pub(super) fn holders(name: u64, homes: &[Home]) -> impl Iterator<Item = usize> 
 /// The [`holders`] of `unit` among `all`, of which the first are `present`. A query has the nodes of its largest
 /// table, and a smaller table's tiles are on the first of those alone.
 fn holders_of(unit: &Unit, present: &[Home], all: &[Home]) -> Vec<usize> {
-    let Some(nodes) = unit.placed_among else { return Vec::new() };
-    let Some(last) = present.get(nodes - 1) else { return holders(unit.name, all).collect() };
-    let scanning = all.iter().copied().enumerate().filter(|(_, home)| home.cache <= last.cache);
+    let Some(last_cache) = last_cache_of(unit, present) else { return Vec::new() };
+    if last_cache == u64::MAX {
+        return holders(unit.name, all).collect();
+    }
+    let scanning = all.iter().copied().enumerate().filter(|(_, home)| home.cache <= last_cache);
     let (positions, homes): (Vec<_>, Vec<_>) = scanning.unzip();
     holders(unit.name, &homes).map(|at| positions[at]).collect()
+}
+
+/// The greatest [`Home::cache`] among which `unit` is placed, if it is.
+fn last_cache_of(unit: &Unit, present: &[Home]) -> Option<u64> {
+    Some(present.get(unit.placed_among? - 1).map_or(u64::MAX, |last| last.cache))
+}
+
+/// False if `home` cannot hold `unit`, since that prefers nodes at two sites. It takes a few hashes as a rule, where
+/// finding the holders takes one for every node.
+pub(super) fn may_hold(unit: &Unit, home: Home, sizes: &Sizes) -> bool {
+    let Some(last_cache) = last_cache_of(unit, &sizes.homes) else { return false };
+    let (all, distance) = (sizes.homes.iter().chain(&sizes.away), home.distance(unit.name));
+    let mut preferred = all.filter(|it| it.cache <= last_cache && it.distance(unit.name) < distance);
+    preferred.next().is_none_or(|one| preferred.all(|other| other.site == one.site))
 }
 
 /// The node that reads each of `units` from its card. `None` for one that no node which is `present` holds.
@@ -69,6 +85,7 @@ pub(super) fn readers(units: &[Unit], present: &[Home], away: &[Home]) -> Vec<Op
 
 /// The node that could read `unit` from its card in place of `reader`. One that is away may only be resting.
 pub(super) fn other_reader(unit: &Unit, reader: Home, sizes: &Sizes) -> Option<Home> {
+    unit.placed_among?;
     let all = [&sizes.homes[..], &sizes.away].concat();
     let holders = holders_of(unit, &sizes.homes, &all).into_iter();
     holders.map(|at| all[at]).find(|&home| home != reader)
@@ -99,6 +116,7 @@ mod tests {
     use std::collections::BTreeMap;
 
     use super::*;
+    use crate::distributed::{Homes, Spread};
 
     fn farm(sites: u64, boards: u64) -> Vec<Home> {
         let home = |cache| Home { site: (cache % sites) as u32, ..Home::numbered(cache) };
@@ -132,6 +150,22 @@ mod tests {
         println!("most tiles: {by_hash} by hash, {}, {} less a site", most(&before), most(&after));
         assert!(most(&before) <= 10 && most(&after) <= 11, "the mean is 8.3");
         assert!(after.iter().zip(&held).all(|(reader, held)| held.contains(&reader.unwrap())));
+    }
+
+    #[test]
+    fn a_node_can_rule_out_nearly_all_tiles_that_it_does_not_hold_and_none_that_it_does() {
+        let (homes, away) = (farm(40, 700), farm(40, 720).split_off(700));
+        let all = [&homes[..], &away].concat();
+        let spread = Spread { nodes: homes.len(), threads: 4, force: false };
+        let sizes = Sizes::of(&spread).among(Homes { present: homes, away });
+        for placed_among in [Some(256), Some(1_024)] {
+            let tiles = tiles(2_000).into_iter().map(|it| Unit { placed_among, ..it });
+            for tile in tiles.clone() {
+                let holders = holders_of(&tile, &sizes.homes, &all);
+                assert!(holders.iter().all(|&at| may_hold(&tile, all[at], &sizes)));
+            }
+            assert!(tiles.filter(|it| may_hold(it, all[3], &sizes)).count() < 40);
+        }
     }
 
     #[test]

@@ -16,6 +16,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use apiary_bucket::{Error, Task};
+use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::Shared;
 use tokio_util::sync::CancellationToken;
@@ -73,6 +74,8 @@ pub(super) enum Means {
     Whole(TaskPermit),
     /// Out of the parts that this deals. That takes little of this node.
     Parts(Arc<Deal>),
+    /// Out of these results of all its parts. Nothing is run, so the claim need not be on record before the output.
+    Results(Vec<Bytes>),
 }
 
 pub(super) struct Run {
@@ -97,6 +100,9 @@ impl Run {
             if !(has_restarted && cursor.begin_after_restart(self.node(), &mut claim)) {
                 cursor.begin(self.node(), &claim, heard_after < NEW_FOR);
             }
+        }
+        if let Means::Results(_) = means {
+            cursor.claim_with_next(self.node(), &claim);
         }
         if self.stake.lease.is_lost() || self.claim(&mut cursor, claim).await.is_err() {
             return;
@@ -165,6 +171,7 @@ impl Run {
         let run = match means {
             _ if is_suspect => self.view.plan.run_in_quarantine(assignment),
             Means::Parts(deal) => parts::run(&self.view, self.name, assignment, deal).boxed(),
+            Means::Results(all) => async move { self.view.plan.combine(&assignment, all) }.boxed(),
             Means::Whole(_) if claimed.attempts.len() > 1 || owner != Some(self.name) => {
                 parts::take_over(&self.view, &self.worker.board, self.name, assignment).boxed()
             }

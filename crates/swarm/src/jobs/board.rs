@@ -438,7 +438,7 @@ impl Board {
     }
 
     fn learn(&self, slot: Slot, postings: Arc<Postings>) {
-        let is_following = self.is_nearly_current();
+        let (is_following, roster) = (self.is_nearly_current(), self.member.roster());
         let narrowest =
             if self.is_hinted() { ParticipantSet::CENTRE } else { ParticipantSet::EVERYBODY };
         self.known.change(|known| {
@@ -453,7 +453,7 @@ impl Board {
                 known.postings.values().chain(postings.values()).map(|it| it.participant_set);
             // Between two empty boards there was a job, and it was over before we looked.
             let concerned = concerned.max().unwrap_or(narrowest);
-            known.changes.note(count, concerned, now);
+            known.changes.note(count, concerned, &roster, now);
             known.sightings.retain(|job, _| postings.contains_key(job));
             for (job, posting) in postings.iter() {
                 if known.postings.get(job).map(|it| it.renewed) != Some(posting.renewed) {

@@ -115,8 +115,6 @@ impl Work {
             }
         }
         let (mut refusals, mut refused_between) = (0, None);
-        let mut on_trial = self.worker.worker_set.on_trial();
-        on_trial.retain(|node| has_holders && !view.plan.is_eased(node.as_u64()));
         env.sleep_until(ready + TIMINGS.least_age / 2).await;
         loop {
             let tick = env.now()
@@ -138,7 +136,7 @@ impl Work {
                 outrun
                     .lock()
                     .extend(scene.tasks.iter().filter(was_lost).map(|it| (stage, it.owner)));
-                scene.outrun.clone_from(&on_trial);
+                scene.is_helped = has_holders && !watches.is_empty();
                 scene.outrun.extend(outrun.lock().iter().filter(|it| it.0 < stage).map(|it| it.1));
                 TIMINGS.next(&scene, env.now())
             };
@@ -243,6 +241,7 @@ impl Work {
         Scene {
             tasks: tasks.collect(),
             relays,
+            is_helped: false,
             driver: self.name,
             outrun: BTreeSet::new(),
             ready,
@@ -256,20 +255,31 @@ impl Work {
         }
     }
 
-    /// Waits eagerly for the inputs of `task`. If it is the relay of a wide stage, tells the driver how they stand.
+    /// Waits eagerly for the inputs of `task`. If it is the relay of a wide stage, tells how they stand, and makes up for late ones.
     pub(super) fn gather(&self, task: TaskId) -> BoxFuture<'_, Option<Results>> {
         let (view, job) = (&self.view, &self.view.job);
         let wide = job.inputs[task.stage].iter().copied();
         let wide = { wide }.find(|&it| job.relays_of_wide(it.stage()) == Some((task.stage, it)));
         let tally = wide.map(|input| {
-            let view = view.clone();
+            let (view, awake) = (view.clone(), self.all_have_heard());
             self.env().spawn(async move {
                 let group = input.range(task.index, view.until_width(input.stage()).await);
-                Tally::keep(&view, task, input.stage(), group).await;
+                Tally::keep(&view, task, (input.stage(), group), awake).await;
             })
         });
         async move {
-            let inputs = view.inputs(task, Pace::Eager).await;
+            let make_up = async {
+                if let Some(input) = wide {
+                    let group = input.range(task.index, view.until_width(input.stage()).await);
+                    self.make_up_for_late(input.stage(), group).boxed().await;
+                }
+                std::future::pending().await
+            };
+            let inputs = tokio::select! {
+                biased;
+                inputs = view.inputs(task, Pace::Eager) => inputs,
+                never = make_up => never,
+            };
             // It has only to say that all have ended.
             if let Some(tally) = tally.filter(|_| inputs.is_some()) {
                 self.tallies.lock().push(tally);
@@ -279,7 +289,7 @@ impl Work {
         .boxed()
     }
 
-    /// Does what the rounds deal this node, until this is dropped.
+    /// Does what the rounds deal this node, and what it need not be asked for, until this is dropped.
     pub(super) async fn take_deals(&self) {
         let maker = &PartMaker::new(&self.view, self.name);
         let take = |(_, deal): Dealt| async move {
@@ -293,7 +303,8 @@ impl Work {
             }
         };
         let take = self.view.rounds.each().for_each_concurrent(None, take).boxed();
-        tokio::join!(biased; take, self.view.rounds.follow(&self.view, &self.worker.board));
+        let stages = (0..self.view.job.stages()).map(|stage| self.help_unasked(stage, maker));
+        tokio::join!(biased; take, join_all(stages), self.view.rounds.follow(&self.view, &self.worker.board));
     }
 
     /// Makes the attempt of `deal`, if that falls to this node.
@@ -302,6 +313,8 @@ impl Work {
         if deal.to != Some(self.name) {
             return;
         }
+        let turn = self.turn_at(task);
+        let _turn = turn.lock().await;
         let (Some(inputs), Ok(state)) =
             tokio::join!(biased; self.gather(task), view.look(task, Interest::Attempts))
         else {

@@ -7,7 +7,7 @@
 //!
 //! | what is wrong | the next [round](super::rounds) |
 //! | --- | --- |
-//! | a task of tiles is late, or its node has refused it | deals its parts to their other holders, and the whole to its reader |
+//! | a task of tiles is late in spite of [unasked](super::unasked) help, or its node has refused it | deals its parts to their other holders, and the whole to its reader |
 //! | such a holder is late too | names a node that has finished to fetch the part, as far as links allow |
 //! | such a holder has refused its own task | names a node at the least busy site to fetch the part instead |
 //! | a relay is silent, or on a late node | deals it, and so its group, to a node that has finished |
@@ -48,12 +48,11 @@ impl Timings {
             return Action::Wait;
         }
 
-        let late_at = self.late_at(scene);
+        let late_at = self.late_at(endings(&scene.tasks), scene.tasks.len(), scene.awake);
         let is_late = late_at.is_some_and(|at| at <= now);
-        let lead = if scene.relays.is_empty() { Duration::ZERO } else { self.lead };
-        let slow = self.to_race(scene, is_late, now);
-        // Most of these will have ended when their holders look, so nothing else is done about them yet.
-        let doubtful = self.to_race(scene, late_at.is_some_and(|at| at <= now + lead), now);
+        let for_help = if scene.is_helped { self.for_the_unasked } else { Duration::ZERO };
+        let is_past_help = late_at.is_some_and(|at| at + for_help <= now);
+        let slow = self.to_race(scene, is_past_help, now);
         let relays = scene.relays.iter().enumerate().filter(|it| !it.1.seen.standing.has_ended());
         let (silent, heard): (Vec<_>, Vec<_>) =
             relays.partition(|(_, relay)| self.is_silent(scene, relay, is_late, now));
@@ -74,7 +73,7 @@ impl Timings {
         }
 
         let (waited, usual) = (now - scene.ready, usual_time(&scene.tasks));
-        let is_overdue = is_late || waited >= FOR_FIRST_HOLDER;
+        let is_overdue = is_past_help || waited >= FOR_FIRST_HOLDER;
         // A round may have been lost.
         let is_stuck = since_round >= Some(FOR_LATER_HOLDER);
         for seen in scene.tasks.iter().filter(|it| !it.standing.has_ended()) {
@@ -84,7 +83,7 @@ impl Timings {
             let is_raced = seen.dealt_to().next().is_some();
             let to = match seen.standing {
                 _ if is_raced => substitute,
-                Standing::WithOwner if !doubtful.contains(&seen.owner) => None,
+                Standing::WithOwner if !slow.contains(&seen.owner) => None,
                 Standing::WithOwner | Standing::Refused => substitute.or(Some(reader)),
                 _ => None,
             };
@@ -110,10 +109,7 @@ impl Timings {
     /// The nodes whose tasks are worth running twice.
     fn to_race(&self, scene: &Scene, is_late: bool, now: Moment) -> BTreeSet<NodeId> {
         let ended = endings(&scene.tasks);
-        // Where links set the pace, a second run takes from the first.
-        let is_for_links =
-            ended.iter().filter(|it| it.2 == By::OwnersLink).count() * 2 > ended.len();
-        if is_for_links || scene.is_crowded || now < scene.awake {
+        if is_for_links(&ended) || scene.is_crowded || now < scene.awake {
             return BTreeSet::new();
         }
         let mut sites = BTreeMap::<usize, (usize, usize)>::new();
@@ -134,18 +130,23 @@ impl Timings {
         scene.tasks.iter().filter(is_slow).map(|it| it.owner).collect()
     }
 
-    /// When the tasks that have not ended are late, as far as can be told yet.
-    fn late_at(&self, scene: &Scene) -> Option<Moment> {
-        let mut ended = endings(&scene.tasks);
+    /// When the rest of a relay's `group` are worth running twice, going by that alone.
+    pub(super) fn group_late_at(&self, group: &[Standing], awake: Moment) -> Option<Moment> {
+        let ended = Vec::from_iter(group.iter().filter_map(Standing::ending));
+        (!is_for_links(&ended)).then(|| self.late_at(ended, group.len(), awake))?
+    }
+
+    /// When those of so many `tasks` that have not `ended` are late, as far as can be told yet.
+    fn late_at(&self, mut ended: Vec<(Moment, Duration, By)>, tasks: usize, awake: Moment) -> Option<Moment> {
         ended.sort();
         let began = ended.iter().map(|&(at, took, _)| at.earlier_by(took)).min()?;
         let after_mark = |&(part, times_again): &(f64, f64)| {
             let (reached, ..) =
-                *ended.get(((scene.tasks.len() as f64 * part) as usize).max(1) - 1)?;
+                *ended.get(((tasks as f64 * part) as usize).max(1) - 1)?;
             Some(reached + (reached - began).mul_f64(times_again))
         };
         let due = self.marks.iter().filter_map(after_mark).min()?;
-        Some(due.max(scene.awake))
+        Some(due.max(awake))
     }
 
     /// Whether `relay` should have written a tally by `now`, or have ended.
@@ -172,6 +173,11 @@ impl Timings {
             },
         }
     }
+}
+
+/// Where links set the pace, a second run takes from the first.
+fn is_for_links(ended: &[(Moment, Duration, By)]) -> bool {
+    ended.iter().filter(|it| it.2 == By::OwnersLink).count() * 2 > ended.len()
 }
 
 #[cfg(test)]
@@ -208,6 +214,7 @@ mod tests {
         Scene {
             tasks: (0..TASKS).map(seen).collect(),
             relays: Vec::new(),
+            is_helped: false,
             driver: node(0),
             outrun: BTreeSet::new(),
             ready,

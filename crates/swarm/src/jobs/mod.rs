@@ -10,8 +10,8 @@
 //!
 //! - In a large swarm a job concerns only a [`participant_set`] of nodes, as large as it has work for.
 //! - [`placement`] names three nodes for each task. The first runs it as soon as its inputs exist.
-//! - The client's node is the [`driver`]. It deals what is [`late`] in [`rounds`]: in [`parts`], to the nodes that have
-//!   their data. It knows a wide stage from the [`tally`] of each relay.
+//! - A task that is [`late`] is done again in [`parts`], by the other nodes that have its data. In a wide stage they do so [`unasked`].
+//! - The client's node is the [`driver`]. It deals what is still late in [`rounds`]. It knows a wide stage from the [`tally`] of each relay.
 //! - The others stand by ([`work`]), in a wide stage only once a round summons them. They take the task if it stays unclaimed, race it if it is slow,
 //!   and look out for the death of its [`holders`]. As a job ages, further nodes adopt its tasks.
 //!   Their waits come from one [`budget`].
@@ -63,6 +63,7 @@ mod tally;
 mod task;
 mod task_permits;
 mod timings;
+mod unasked;
 mod usage;
 mod view;
 mod work;
@@ -166,6 +167,11 @@ pub trait Plan: Any + Send + Sync {
     /// Those nodes make no claim on the task, so a part must be computed where it cannot kill them.
     fn parts(&self, _task: TaskId) -> Vec<Option<u64>> {
         Vec::new()
+    }
+
+    /// Those of a stage's so many tasks that have a [part](Plan::parts) for `node`.
+    fn tasks_with_parts_at(&self, node: u64, (stage, tasks): (usize, usize)) -> Vec<usize> {
+        (0..tasks).filter(|&index| self.parts(TaskId { stage, index }).contains(&Some(node))).collect()
     }
 
     /// Whether `node` may be named for a [part](Plan::parts) of any task.
@@ -335,6 +341,11 @@ impl Jobs {
     /// What [`Jobs::worker_set`] would be if nothing had changed since it was last read.
     pub fn last_known_worker_set(&self) -> Vec<Node> {
         self.worker.worker_set.among(&self.worker.member, &BTreeSet::new())
+    }
+
+    /// Brings that and [`Jobs::eased`] nearly up to date, in one round trip at most. [`Jobs::worker_set`] takes several.
+    pub async fn catch_up_on_laggards(&self) {
+        self.worker.worker_set.catch_up_on_laggards(&self.worker.member).await;
     }
 
     /// Those of that set that have been slow of late, and should leave most of their data to its other holders.

@@ -17,6 +17,7 @@ use crate::{Build, FEWEST_ON_CALL, Node, Roster};
 
 /// Enough that stand-bys are seldom busy with the same job, and that no likely failure takes them all.
 pub(super) const SMALLEST: usize = FEWEST_ON_CALL;
+const MOST_IDS_OF_A_BOARD: usize = 3;
 
 /// The nodes up to some place in the order. A wider participant set holds all of a narrower one.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -70,8 +71,34 @@ impl ParticipantSet {
         ParticipantSet::of(node) <= self
     }
 
-    /// How many of the living it holds.
+    /// About how many running nodes it holds. After a power cut each is in the roster twice, for many minutes. But many ids
+    /// with one disk are more likely copies of a card.
     pub(super) fn size(self, roster: &Roster) -> usize {
-        roster.alive().filter(|node| self.holds(node)).count()
+        let places = Vec::from_iter(roster.alive().filter(|it| self.holds(it)).map(Node::place));
+        BTreeSet::from_iter(&places).len().max(places.len() / MOST_IDS_OF_A_BOARD)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{NodeId, NodeState};
+
+    #[test]
+    fn a_board_that_has_restarted_counts_once_but_copies_of_a_card_do_not() {
+        let size = |ids: u64, disks: u64| {
+            let node = |id| Node {
+                id: NodeId::from_u64(id),
+                site: String::new(),
+                state: NodeState::Alive,
+                disk: Some((id % disks) as u32),
+                slowness: None,
+                build: Build::default(),
+            };
+            let mut roster = serde_json::to_value(Roster::default()).unwrap();
+            roster["nodes"] = serde_json::to_value(Vec::from_iter((0..ids).map(node))).unwrap();
+            ParticipantSet::EVERYBODY.size(&serde_json::from_value(roster).unwrap())
+        };
+        assert_eq!([size(700, 700), size(1_400, 700), size(600, 1)], [700, 700, 200]);
     }
 }

@@ -28,7 +28,7 @@ use super::rounds::{Deal, Round};
 use super::task::{Interest, Output};
 use super::timings::TIMINGS;
 use super::view::{Pace, View};
-use super::{Assignment, Fault, TaskId};
+use super::{Assignment, Fault, Results, TaskId};
 use crate::NodeId;
 
 /// Parts take no task permit: two stand-bys that held all of theirs would wait for each other.
@@ -86,18 +86,30 @@ pub(super) async fn run(
     whole: Assignment,
     deal: &Deal,
 ) -> Result<Bytes, Fault> {
-    let (task, inputs, count) = (whole.task, &whole.inputs, deal.holders.len() as u32);
     let _in_parts = view.reports.run_in_parts();
+    view.plan.combine(&whole, &collect(view, Some(name), &whole.inputs, deal).await?)
+}
+
+/// The results of the parts of `deal`, which no round has. Only small ones are fetched.
+pub(super) async fn collect_unasked(view: &View, inputs: &Results, deal: &Deal) -> Result<Vec<Bytes>, Fault> {
+    collect(view, None, inputs, deal).await
+}
+
+/// The results of the parts of `deal`, for this node if it is the `claimant` of their task.
+async fn collect(view: &View, claimant: Option<NodeId>, inputs: &Results, deal: &Deal) -> Result<Vec<Bytes>, Fault> {
+    let (task, count) = (deal.task, deal.holders.len() as u32);
     // Each part that is fetched here may yet come from its node, so large ones are fetched one at a time.
     let fetching = &Semaphore::new(if is_cheap(view, task, count) { PARTS_AT_ONCE } else { 1 });
     let asked = (0..deal.holders.len()).filter(|&number| deal.maker(number).is_some());
     let missing = &Watched::new(BTreeSet::from_iter(asked));
     let results = deal.parts().map(|part| async move {
         let in_the_end = async {
-            let patience = patience_if_small(view, deal, part.number);
-            match patience {
-                Some(patience) => view.bucket.env().sleep(patience).await,
-                None => until_worth_fetching(view, name, deal, part.number).await,
+            let head_starts = claimant.map_or(TIMINGS.head_starts, |_| Default::default());
+            let patience = patience_if_small(view, deal, part.number, head_starts);
+            match (patience, claimant) {
+                (Some(patience), _) => view.bucket.env().sleep(patience).await,
+                (None, Some(name)) => until_worth_fetching(view, name, deal, part.number).await,
+                (None, None) => std::future::pending().await,
             }
             let _turn =
                 if patience.is_some() { &view.hasty_parts } else { fetching }.acquire().await;
@@ -119,27 +131,31 @@ pub(super) async fn run(
         missing.change(|missing| missing.remove(&part.number));
         outcome
     });
-    view.plan.combine(&whole, &try_join_all(Vec::from_iter(results)).await?)
+    try_join_all(Vec::from_iter(results)).await
 }
 
 fn is_cheap(view: &View, task: TaskId, parts: u32) -> bool {
     time_to_fetch(view, task, false) / parts <= TIMINGS.cheap_fetch
 }
 
+/// Whether each of so many `parts` of `task` is worth fetching at full speed.
+pub(super) fn is_small(view: &View, task: TaskId, parts: u32) -> bool {
+    time_to_fetch(view, task, false) / parts <= TIMINGS.small_part.0
+}
+
 /// If the part of this `number` is small and only its holder has been asked, when to fetch it at full speed. A slow holder is
 /// asked by every late task near it, and would take as long as those themselves.
-fn patience_if_small(view: &View, deal: &Deal, number: usize) -> Option<Duration> {
-    let ((small, times), parts) = (TIMINGS.small_part, deal.holders.len() as u32);
-    let is_small = time_to_fetch(view, deal.task, false) / parts <= small;
-    if !is_small || deal.beside.contains_key(&number) || deal.instead.contains_key(&number) {
+fn patience_if_small(view: &View, deal: &Deal, number: usize, (for_eased, for_sound): (Duration, Duration)) -> Option<Duration> {
+    let ((_, times), parts) = (TIMINGS.small_part, deal.holders.len() as u32);
+    if !is_small(view, deal.task, parts) || deal.beside.contains_key(&number) || deal.instead.contains_key(&number) {
         return None;
     }
     let Some(holder) = deal.holders[number] else { return Some(Duration::ZERO) };
-    let share = match view.plan.is_eased(holder) {
-        true => Duration::ZERO,
-        false => Duration::from_millis(deal.usual_ms?.max(deal.waited_ms / 2)) / parts,
+    let for_holder = match view.plan.is_eased(holder) {
+        true => for_eased,
+        false => for_sound + Duration::from_millis(deal.usual_ms?.max(deal.waited_ms / 2)) / parts * times,
     };
-    Some(view.bucket.round_trip() * 3 + share * times)
+    Some(view.bucket.round_trip() * 3 + for_holder)
 }
 
 /// Leaves the part of this `number` to the nodes that `deal` names, and to the others who are running its task.
@@ -217,12 +233,7 @@ impl<'a> PartMaker<'a> {
 
     /// Does the parts that `deal` gives this node. The caller drops this if the task has ended.
     pub(super) async fn help(&self, deal: &Deal) {
-        let is_ours = |Part { number, .. }: &Part| {
-            [deal.maker(*number), deal.beside.get(number).copied()].contains(&Some(self.name))
-                && self.begun.lock().insert((deal.task, *number))
-        };
-        let parts = deal.parts().filter(is_ours).map(|part| self.make(deal, part));
-        let parts = Vec::from_iter(parts);
+        let parts = Vec::from_iter(self.begin(deal).into_iter().map(|part| self.make(deal, part)));
         // Most tasks end while their round is on the way.
         let has_ended = async || {
             self.view.look(deal.task, Interest::Ending).await.is_ok_and(|it| it.ending.is_some())
@@ -230,6 +241,24 @@ impl<'a> PartMaker<'a> {
         if !parts.is_empty() && !has_ended().await {
             join_all(parts).await;
         }
+    }
+
+    /// Does this node's parts of `task`, unless anything is in its chain.
+    pub(super) async fn help_if_untouched(&self, task: TaskId) {
+        if self.view.cursor(task).is_touched(&self.view.bucket).await == Ok(false) {
+            let holders = self.view.plan.parts(task);
+            let deal = &Deal { holders, ..Deal::summons(task, Duration::ZERO, None) };
+            join_all(self.begin(deal).into_iter().map(|part| self.make(deal, part))).await;
+        }
+    }
+
+    /// The parts that `deal` gives this node, but for those that it has begun before.
+    fn begin(&self, deal: &Deal) -> Vec<Part> {
+        let is_ours = |Part { number, .. }: &Part| {
+            [deal.maker(*number), deal.beside.get(number).copied()].contains(&Some(self.name))
+                && self.begun.lock().insert((deal.task, *number))
+        };
+        deal.parts().filter(is_ours).collect()
     }
 
     /// Whether the holder of `part` has finished its own task of `stage` since a round found it late.

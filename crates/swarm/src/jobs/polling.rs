@@ -81,6 +81,8 @@ pub(super) fn interval_after_a_query(lull: Duration, roster: &Roster) -> Duratio
 pub(super) struct Changes {
     /// When each participant set was last concerned. Oldest first, and so widest first.
     latest: Vec<(ParticipantSet, Moment)>,
+    /// The size of the widest then, and the length of the roster that it was counted in. Counting takes a sort.
+    counted: (usize, usize),
     /// Changes a second, as of the last.
     bustle: f64,
     /// The same over a shorter time.
@@ -90,7 +92,7 @@ pub(super) struct Changes {
 }
 
 impl Changes {
-    pub(super) fn note(&mut self, count: u64, concerned: ParticipantSet, now: Moment) {
+    pub(super) fn note(&mut self, count: u64, concerned: ParticipantSet, roster: &Roster, now: Moment) {
         self.bustle = self.bustle(now) + count as f64 / BUSTLE_FADES_IN.as_secs_f64();
         self.surge = self.faded(self.surge, SURGE_FADES_IN, now)
             + count as f64 / SURGE_FADES_IN.as_secs_f64();
@@ -100,6 +102,7 @@ impl Changes {
             participant_set > concerned && now - at < ASLEEP_AFTER
         });
         self.latest.push((concerned, now));
+        self.counted = (self.latest[0].0.size(roster), roster.nodes().len());
     }
 
     /// How many times a second the board has been changing of late.
@@ -131,7 +134,9 @@ impl Changes {
         let (Some(&(_, at)), Some((widest, _))) = (concerned, recent().next()) else {
             return SLOWEST;
         };
-        let awake = widest.size(roster) as u32;
+        let (size, among) = self.counted;
+        let is_counted = *widest == self.latest[0].0 && among == roster.nodes().len();
+        let awake = if is_counted { size } else { widest.size(roster) } as u32;
         let within = |gets_per_second: f64, changes: f64| {
             let polls_to_spare = gets_per_second / f64::from(awake) - changes;
             Duration::try_from_secs_f64(polls_to_spare.recip()).unwrap_or(SLOWEST)

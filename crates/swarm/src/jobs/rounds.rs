@@ -111,7 +111,12 @@ impl Rounds {
 
     /// Waits, without polling, for the first deal of `task`.
     pub(super) async fn until_dealt(&self, task: TaskId) -> Dealt {
-        self.0.until(|known| known.deals.iter().find(|(_, deal)| deal.task == task).cloned()).await
+        self.until(|deal| deal.task == task).await
+    }
+
+    /// Likewise for the first that `is_wanted`.
+    pub(super) async fn until(&self, is_wanted: impl Fn(&Deal) -> bool) -> Dealt {
+        self.0.until(|known| known.deals.iter().find(|(_, deal)| is_wanted(deal)).cloned()).await
     }
 
     pub(super) fn is_closing(&self, stage: usize) -> bool {

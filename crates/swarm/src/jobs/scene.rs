@@ -43,6 +43,14 @@ impl<At: Copy> Standing<At> {
         matches!(self, Standing::Ended { .. })
     }
 
+    /// When, after how long, and by whom.
+    pub(super) fn ending(&self) -> Option<(At, Duration, By)> {
+        match *self {
+            Standing::Ended { at, took_ms, by } => Some((at, Duration::from_millis(took_ms), by)),
+            _ => None,
+        }
+    }
+
     /// The same with another way to tell the time.
     pub(super) fn timed<Other>(self, time: impl Fn(At) -> Other) -> Standing<Other> {
         match self {
@@ -81,8 +89,10 @@ pub(super) struct Scene<'a> {
     pub(super) tasks: Vec<Seen>,
     /// If the stage is [wide](super::job::Job::is_wide). Otherwise the driver reads its tasks, and their stand-bys need no summons.
     pub(super) relays: Vec<SeenRelay>,
+    /// Whether it is, and its tasks have holders, which help [unasked](super::unasked).
+    pub(super) is_helped: bool,
     pub(super) driver: NodeId,
-    /// The nodes whose tasks in earlier stages were done by others, and those that are [on trial](super::worker_set).
+    /// The nodes whose tasks in earlier stages were done by others.
     pub(super) outrun: BTreeSet<NodeId>,
     /// When the stage had its inputs.
     pub(super) ready: Moment,
@@ -132,11 +142,7 @@ impl Seen {
 pub(super) fn endings<'a>(
     tasks: impl IntoIterator<Item = &'a Seen>,
 ) -> Vec<(Moment, Duration, By)> {
-    let ending = |it: &Seen| match it.standing {
-        Standing::Ended { at, took_ms, by } => Some((at, Duration::from_millis(took_ms), by)),
-        _ => None,
-    };
-    tasks.into_iter().filter_map(ending).collect()
+    tasks.into_iter().filter_map(|it| it.standing.ending()).collect()
 }
 
 pub(super) fn usual_time<'a>(tasks: impl IntoIterator<Item = &'a Seen>) -> Option<Duration> {

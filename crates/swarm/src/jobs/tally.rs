@@ -20,6 +20,8 @@ pub(super) struct Tally {
     written_ms: u64,
     /// Another follows within this long, unless all have ended.
     next_in_ms: u64,
+    /// The age of the job at which those that have not ended are late, if that can be told.
+    late_ms: Option<u64>,
     /// With the time since each ending.
     tasks: Vec<Standing<u64>>,
 }
@@ -33,14 +35,19 @@ impl Tally {
         Duration::from_millis(self.next_in_ms)
     }
 
+    /// How long it is until the rest of the group is late.
+    pub(super) fn late_in(&self, view: &View) -> Option<Duration> {
+        Some(Duration::from_millis(self.late_ms?.saturating_sub(view.job.age_ms(&view.bucket))))
+    }
+
     /// How the group stood, if this was written `at` that moment.
     pub(super) fn standings(&self, at: Moment) -> impl Iterator<Item = Standing> {
         self.tasks.iter().map(move |it| it.timed(|ago| at.earlier_by(Duration::from_millis(ago))))
     }
 
     /// Keeps the tally of `relay`, which reads this `group` of `stage`, until all of those have ended.
-    /// Somebody else polls them.
-    pub(super) async fn keep(view: &View, relay: TaskId, stage: usize, group: Range<usize>) {
+    /// Somebody else polls them. None is late before all nodes are `awake`.
+    pub(super) async fn keep(view: &View, relay: TaskId, (stage, group): (usize, Range<usize>), awake: Moment) {
         let (env, key) = (view.bucket.env(), view.job.key().tally(view.job.nonce, relay));
         let began = env.now();
         let is_worth_telling = |tasks: &[Standing]| {
@@ -53,8 +60,10 @@ impl Tally {
         loop {
             let (standings, now) = (view.standings(stage, &group), env.now());
             let next_in = TIMINGS.tally_every.1.max((now - began) / 4).max(view.bucket.slow_poll());
+            let (written_ms, late_at) = (view.job.age_ms(&view.bucket), TIMINGS.group_late_at(&standings, awake));
             let tally = Tally {
-                written_ms: view.job.age_ms(&view.bucket),
+                written_ms,
+                late_ms: late_at.map(|at| written_ms + (at - now).as_millis() as u64),
                 next_in_ms: next_in.as_millis() as u64,
                 tasks: Vec::from_iter(
                     standings.iter().map(|it| it.timed(|at| (now - at).as_millis() as u64)),

@@ -398,6 +398,18 @@ impl Cursor {
         false
     }
 
+    /// Applies the `claim` of `node` without an entry, so that the next one carries it.
+    pub(super) fn claim_with_next(&mut self, node: NodeId, claim: &Change) {
+        if let Ok(state) = self.state.after(node, claim) {
+            self.state = state;
+        }
+    }
+
+    /// Whether the chain has any entry. That does not fetch an output.
+    pub(super) async fn is_touched(&self, bucket: &Bucket) -> Result<bool> {
+        Ok(self.next > Slot::FIRST || bucket.has(&self.chain.key(Slot::FIRST)).await?)
+    }
+
     /// Reads on to the head. An ending follows a claim, so unless the job has made that, it is most
     /// often in the second slot. Starting there, one GET tells whether a task is done.
     pub(super) async fn refresh(&mut self, interest: Interest) -> Result<()> {

@@ -5,8 +5,10 @@ use std::time::Duration;
 pub(super) struct Timings {
     /// Once this part of a stage has ended, the rest get this many times as long again.
     pub(super) marks: [(f64, f64); 2],
-    /// A task is dealt this long before it is late: word of it is that old, and its round has to get to its holders.
-    pub(super) lead: Duration,
+    /// For so long a late task of a wide stage is left to those who help [unasked](super::unasked).
+    pub(super) for_the_unasked: Duration,
+    /// Their relay waits so much longer for a part than after a round: for an eased holder, and for any other.
+    pub(super) head_starts: (Duration, Duration),
     /// A site of so many tasks is late as a whole if half of the stage has ended, and it lags by this factor.
     pub(super) fewest_tasks_of_site: usize,
     pub(super) site_lags_by: usize,
@@ -53,9 +55,11 @@ pub(super) struct Timings {
     pub(super) cheap_fetch: Duration,
 }
 
-pub(super) const TIMINGS: Timings = Timings {
-    marks: [(0.75, 0.3), (0.5, 1.2)],
-    lead: Duration::from_secs(1),
+fn knob(name: &str, usual: u64) -> u64 { std::env::var(name).map_or(usual, |it| it.parse().unwrap()) }
+pub(super) static TIMINGS: std::sync::LazyLock<Timings> = std::sync::LazyLock::new(|| Timings {
+    marks: [(0.75, knob("M1", 30) as f64 / 100.0), (0.5, knob("M2", 120) as f64 / 100.0)],
+    for_the_unasked: Duration::from_millis(knob("HELP", 2_000)),
+    head_starts: (Duration::from_millis(knob("HE", 200)), Duration::from_millis(knob("HS", 500))),
     fewest_tasks_of_site: 12,
     site_lags_by: 5,
     least_age: Duration::from_millis(1_500),
@@ -63,23 +67,23 @@ pub(super) const TIMINGS: Timings = Timings {
     wait_for_refusals: (Duration::from_secs(1), Duration::from_secs(4)),
     relay_margin: Duration::from_millis(800),
     most_substitutes: 2,
-    fetched_bytes_per_site: 6 << 20,
+    fetched_bytes_per_site: knob("FBS", 6) << 20,
     worth_fetching_one_in: 14,
     first_tally: Duration::from_secs(3),
-    tally_every: (Duration::from_millis(700), Duration::from_millis(1_500)),
+    tally_every: (Duration::from_millis(knob("TE", 700)), Duration::from_millis(1_500)),
     look_unbidden_every: Duration::from_secs(8),
     tick: Duration::from_millis(300),
     usual_stage: Duration::from_secs(6),
-    pause_per_look: Duration::from_millis(140),
-    looks_per_age: 3,
+    pause_per_look: Duration::from_millis(knob("PL", 140)),
+    looks_per_age: knob("LA", 3) as u32,
     stand_bys_wait: (Duration::from_secs(4), Duration::from_millis(1_500)),
     driver_says_every: Duration::from_secs(2),
     time_per_deputy: Duration::from_millis(250),
     poll_part_every: (Duration::from_millis(150), Duration::from_secs(1)),
     time_to_ask: Duration::from_secs(2),
-    small_part: (Duration::from_secs(1), 3),
+    small_part: (Duration::from_secs(2), 3),
     cheap_fetch: Duration::from_millis(500),
-};
+});
 
 impl Timings {
     /// `pause`, or more in a stage of this `age`. That adds a few percent to its wait, for far fewer requests.

@@ -17,7 +17,7 @@
 //! that one is overdue they all are, and each goes to another node. Likewise one that has finished nothing in
 //! a stage is hardly waited for in the next, or a single failure would spend the [budget](super::budget) in each.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -108,6 +108,7 @@ pub(super) struct Work {
     backlog: Watched<usize>,
     has_taken_over: AtomicBool,
     pub(super) tallies: Mutex<Vec<Task<()>>>,
+    pub(super) turns_at_tasks: Mutex<BTreeMap<TaskId, Arc<tokio::sync::Mutex<()>>>>,
     dropped: CancellationToken,
     _on_drop: DropGuard,
 }
@@ -116,8 +117,8 @@ impl Work {
     pub(super) fn new(worker: Arc<Worker>, view: Arc<View>, name: NodeId) -> Work {
         let (started, dropped) = (worker.env().now(), CancellationToken::new());
         let _on_drop = dropped.clone().drop_guard();
-        let (backlog, has_taken_over, tallies) = Default::default();
-        Work { worker, view, name, started, backlog, has_taken_over, tallies, dropped, _on_drop }
+        let (backlog, has_taken_over, tallies, turns_at_tasks) = Default::default();
+        Work { worker, view, name, started, backlog, has_taken_over, tallies, turns_at_tasks, dropped, _on_drop }
     }
 
     pub(super) fn env(&self) -> &Env {
@@ -663,7 +664,7 @@ impl Work {
         self.worker.task_permits.take(request).await
     }
 
-    async fn attempt(
+    pub(super) async fn attempt(
         &self,
         task: TaskId,
         seen: usize,

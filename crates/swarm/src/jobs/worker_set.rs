@@ -5,8 +5,8 @@
 //! [lagged](super::laggards) *rests*, and is left out of the next jobs. That goes as well for a node that has died
 //! and is still in the roster. One that was merely slow with data that others hold too is *eased*: it is given less.
 //!
-//! Either ends by itself, and is longer if the node then lags again. One that was eased is then *on trial*: its task is
-//! raced from the start, so that finding it still slow holds nothing up. All of this is one hint:
+//! Either ends by itself, and is longer if the node then lags again.
+//! All of this is one hint:
 //! if it is lost, or two judges overwrite each other, one more job is slow.
 //!
 //! A board that has restarted is in the roster twice until its old id is buried, and nothing there says which id is
@@ -25,7 +25,7 @@ use serde::{Deserialize, Serialize};
 use super::board::Board;
 use super::keys;
 use super::laggards::{self, Remedy};
-use super::participant_set::ParticipantSet;
+use super::participant_set::{ParticipantSet, SMALLEST};
 use super::view::View;
 use crate::{Build, Member, Node, NodeId};
 
@@ -33,10 +33,11 @@ use crate::{Build, Member, Node, NodeId};
 /// plans each query, in case that becomes a job.
 const IN_DEMAND_FOR: Duration = Duration::from_secs(60);
 const CURRENT_FOR: Duration = Duration::from_millis(500);
+const LAGGARDS_KNOWN_FOR: Duration = Duration::from_secs(1);
 
 const SHORTEST_REST_SECONDS: u32 = 60;
 const LONGEST_REST_SECONDS: u32 = 960;
-/// Each node has a time of its own in this range, so that few are on trial at once.
+/// Each node has a time of its own in this range, so that few are tried again at once.
 const FIRST_EASE_SECONDS: Range<u32> = 120..240;
 const LONGEST_EASE_SECONDS: u32 = 3_600;
 /// A slow board lags in only one scan of three, so a node is watched until it has done well in so many.
@@ -115,18 +116,24 @@ impl Rest {
     }
 }
 
+/// Where the hint has `node` under this `remedy`. A slow board is still slow after a restart, but a dead one is not still dead.
+fn key_of(node: &Node, remedy: Remedy) -> NodeId {
+    if remedy == Remedy::Rest { node.id } else { NodeId::from_u64(node.place()) }
+}
+
 pub(super) struct WorkerSet {
     bucket: Bucket,
     needed_at: Mutex<Option<Moment>>,
     /// Held while the roster and the rests are read.
     read_at: tokio::sync::Mutex<Option<Moment>>,
     rests: Mutex<BTreeMap<NodeId, Rest>>,
+    rests_read_at: Mutex<Option<Moment>>,
 }
 
 impl WorkerSet {
     pub(super) fn new(bucket: Bucket) -> WorkerSet {
-        let (needed_at, read_at, rests) = Default::default();
-        WorkerSet { bucket, needed_at, read_at, rests }
+        let (needed_at, read_at, rests, rests_read_at) = Default::default();
+        WorkerSet { bucket, needed_at, read_at, rests, rests_read_at }
     }
 
     pub(super) async fn current(&self, member: &Member) -> Result<Vec<Node>> {
@@ -155,10 +162,19 @@ impl WorkerSet {
         Ok(())
     }
 
+    /// Learns who has lagged, if hundreds may have and that has not just been read.
+    pub(super) async fn catch_up_on_laggards(&self, member: &Member) {
+        let was_read = |at: &Moment| self.bucket.env().since(*at) < LAGGARDS_KNOWN_FOR;
+        if member.roster().alive().count() > SMALLEST && !self.rests_read_at.lock().as_ref().is_some_and(was_read) {
+            self.read_rests().await;
+        }
+    }
+
     async fn read_rests(&self) {
         if let Ok(Some(rests)) = self.bucket.get_hint(keys::LAGGARDS).await {
             *self.rests.lock() = rests;
         }
+        *self.rests_read_at.lock() = Some(self.bucket.env().now());
     }
 
     /// The nodes that are alive, run this build, are on call and are not resting. Of several that have the same disk
@@ -184,49 +200,47 @@ impl WorkerSet {
         let on_call = roster.alive_of(build).filter(|node| on_call.holds(node));
         let places = (on_call.clone().count() + NODES_PER_REST / 2) / NODES_PER_REST;
         let applies = |it: &Rest| (it.build, it.remedy) == (build, remedy) && it.reaches(now, 1);
-        let ids = on_call.map(|node| node.id);
-        let mut ids = Vec::from_iter(ids.filter(|id| rests.get(id).is_some_and(applies)));
-        ids.sort_by_key(|id| Reverse(rests[id].seconds));
-        ids.into_iter().take(places).collect()
-    }
-
-    /// The nodes whose easing has run out, and that have yet to show that they are sound.
-    pub(super) fn on_trial(&self) -> BTreeSet<NodeId> {
-        let (now, rests) = (self.bucket.store_time(), self.rests.lock());
-        let is_on_trial = |it: &Rest| it.remedy == Remedy::Ease && !it.reaches(now, 1);
-        rests.iter().filter(|(_, rest)| is_on_trial(rest)).map(|(&node, _)| node).collect()
+        let rest = |node| Some((node, rests.get(&key_of(node, remedy)).filter(|it| applies(it))?));
+        let mut nodes = Vec::from_iter(on_call.filter_map(rest));
+        nodes.sort_by_key(|(_, rest)| Reverse(rest.seconds));
+        nodes.into_iter().map(|(node, _)| node.id).take(places).collect()
     }
 
     /// Rests or eases the nodes that held up the job of `view`, which has been answered, and clears those that did well.
     pub(super) async fn judge(&self, view: &View, board: &Board, member: &Member) -> Result<()> {
         let (job, verdicts) = (&view.job, laggards::of_job(view, board));
         let is_doubted = |it: &Rest| it.remedy != Remedy::Rest;
-        let is_news = |(node, verdict): (&NodeId, &Option<Remedy>)| {
-            verdict.is_some() || self.rests.lock().get(node).is_some_and(is_doubted)
+        let roster = member.roster();
+        let key = |id, remedy| roster.node(id).map_or(id, |node| key_of(node, remedy));
+        let is_news = |(&node, verdict): (&NodeId, &Option<Remedy>)| {
+            verdict.is_some()
+                || self.rests.lock().get(&key(node, Remedy::Ease)).is_some_and(is_doubted)
         };
         if !verdicts.iter().any(is_news) {
             return Ok(());
         }
         self.read_rests().await;
-        let (now, roster) = (self.bucket.store_time(), member.roster());
-        let mut rests = self.rests.lock().clone();
-        rests.retain(|&node, rest| match is_doubted(rest) {
-            true => roster.node(node).is_some(),
+        let (now, mut rests) = (self.bucket.store_time(), self.rests.lock().clone());
+        let boards = BTreeSet::from_iter(roster.nodes().iter().map(|it| key_of(it, Remedy::Ease)));
+        rests.retain(|key, rest| match is_doubted(rest) {
+            true => boards.contains(key),
             false => rest.reaches(now, 3),
         });
         let before = rests.clone();
         for (node, verdict) in verdicts {
-            let earlier = rests.get(&node).filter(|rest| rest.build == job.build).copied();
+            let at = if rests.contains_key(&node) { node } else { key(node, Remedy::Ease) };
+            let earlier = rests.get(&at).filter(|rest| rest.build == job.build).copied();
             match Rest::next(earlier, verdict, job.submitted, node) {
                 Ruling::Stands => {}
-                Ruling::Improves => drop(rests.entry(node).and_modify(|it| it.good_scans += 1)),
-                Ruling::Cleared => drop(rests.remove(&node)),
+                Ruling::Improves => drop(rests.entry(at).and_modify(|it| it.good_scans += 1)),
+                Ruling::Cleared => drop(rests.remove(&at)),
                 Ruling::Begins(remedy, seconds) => {
                     if remedy != Remedy::Watch {
                         tracing::info!(%node, seconds, ?remedy, "a node held up a job");
                     }
                     let (began, build) = (now, job.build);
-                    rests.insert(node, Rest { began, seconds, build, remedy, good_scans: 0 });
+                    rests.remove(&at);
+                    rests.insert(key(node, remedy), Rest { began, seconds, build, remedy, good_scans: 0 });
                 }
             }
         }

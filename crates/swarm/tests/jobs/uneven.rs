@@ -75,6 +75,7 @@ struct Shared {
     tiles_fetched: AtomicU32,
     /// Whether tasks take no time at all.
     is_trivial: AtomicBool,
+    are_relays_brief: AtomicBool,
     hiccups: Mutex<&'static [(u64, u32)]>,
     /// GETs and PUTs, by the kind of their keys.
     requests: Mutex<BTreeMap<String, [u64; 2]>>,
@@ -162,12 +163,14 @@ impl Scan {
             (work, &self.board);
         let account =
             if part.is_some() || task.stage > 0 { &self.for_parts } else { &self.for_tasks };
-        board.compute(account, TIME_TO_BEGIN, self.hiccup).await;
+        let is_brief = task.stage > 0 && board.shared.are_relays_brief.load(Relaxed);
+        let time_to_begin = if is_brief { TIME_TO_BEGIN / 10 } else { TIME_TO_BEGIN };
+        board.compute(account, time_to_begin, self.hiccup).await;
         if task.stage > 0 {
             let objects = inputs[&0].iter().flat_map(|it| &it[8..]).filter(|it| **it == 0);
             try_join_all(objects.map(|_| board.bucket.get_range("data", 0..ROWS_BYTES as u64)))
                 .await?;
-            board.compute(account, TIME_TO_BEGIN, self.hiccup).await;
+            board.compute(account, time_to_begin, self.hiccup).await;
             return Ok(result(add(&inputs[&0]), 0));
         }
         let is_wanted =
@@ -209,15 +212,18 @@ impl Plan for Scan {
         if task.stage > 0 {
             return 0;
         }
-        if std::env::var("OWN_BYTES").is_ok() {
-            return bytes(&self.deal.tasks[task.index]);
-        }
-        self.deal.tasks.iter().map(bytes).sum::<u64>() / self.deal.tasks.len() as u64
+        bytes(&self.deal.tasks[task.index])
     }
 
     fn parts(&self, task: TaskId) -> Vec<Option<u64>> {
         let tiles = self.deal.tasks[task.index].1.iter().filter(|_| task.stage == 0);
         BTreeSet::from_iter(tiles.map(|tile| self.other_holder(task, tile))).into_iter().collect()
+    }
+
+    fn tasks_with_parts_at(&self, node: u64, (stage, tasks): (usize, usize)) -> Vec<usize> {
+        let board = self.deal.nodes.iter().find(|it| *it.1 == node).map(|it| *it.0);
+        let is_held = |tile: &Tile| tile.holders.is_some_and(|it| it.map(Some).contains(&board));
+        (0..tasks).filter(|&it| stage == 0 && self.deal.tasks[it].1.iter().any(is_held)).collect()
     }
 
     fn may_be_asked(&self, node: u64) -> bool {
@@ -472,7 +478,7 @@ impl Farm {
 
 #[tokio::test(start_paused = true)]
 async fn slow_boards_hold_up_only_the_first_scans_that_meet_them() {
-    let farm = Farm::start().await;
+    let mut farm = Farm::start().await;
     farm.ask("waking", 3, 1).await;
     let even = farm.ask("even", 3, 5).await;
     farm.slow_down();
@@ -482,6 +488,15 @@ async fn slow_boards_hold_up_only_the_first_scans_that_meet_them() {
     assert!(uneven.wait() < even.wait() * 1.3 && uneven.tail() < even.tail() * 1.5);
     assert!(even.work.max(uneven.work) < 1.1);
     assert!(even.requests.max(uneven.requests) < 32 * farm.nodes.len() as u64);
+
+    let eased = async |farm: &Farm| {
+        let deal = farm.plan(&farm.nodes[0]).await.1;
+        BTreeSet::from_iter(deal.nodes.iter().filter(|it| deal.eased.contains(it.1)).map(|it| *it.0))
+    };
+    let before = eased(&farm).await;
+    farm.boot().await;
+    let after = eased(&farm).await;
+    assert!(after.len() * 4 > before.len() * 3, "{before:?}, and after a power cut {after:?}");
 }
 
 /// For long enough that the slow boards are tried again.
@@ -505,6 +520,7 @@ async fn late_tasks_of_short_scans_are_made_up_for_sooner_than_a_round_could() {
     farm.tiles.retain(|tile| tile.number % 3 == 0);
     farm.tiles.iter_mut().for_each(|tile| tile.time /= 2);
     *farm.shared.hiccups.lock() = &HICCUPS_OF_SHORT_TASKS;
+    farm.shared.are_relays_brief.store(true, Relaxed);
     farm.slow_down();
     farm.ask("the first short scans", 2, 4).await;
     let later = farm.ask("short scans", 2, 10).await;

@@ -346,19 +346,22 @@ impl Swarm {
         }
         // One round trip is little to a query this large, and lets in a node that has just come.
         // The worker set is nearly always as it was, so the plan is made meanwhile.
-        let likely = homes_of(self.jobs.last_known_worker_set());
+        let last_known = || homes_of(self.jobs.last_known_worker_set());
         let meanwhile = async {
             if let Some((notice, before_posting)) = notice.filter(|_| worth == Worth::Yes)
-                && notice.give(likely.present.len())
+                && notice.give(last_known().present.len())
             {
                 before_posting.await;
             }
         };
-        let ((), worker_set, staged) = tokio::join!(
-            meanwhile,
-            self.jobs.worker_set(),
-            self.stage_among(likely.clone(), sql, candidate, permit)
-        );
+        let on_a_guess = async {
+            // Among hundreds some node is eased every few seconds, and the plan would have to be made again.
+            self.jobs.catch_up_on_laggards().await;
+            let likely = last_known();
+            (likely.clone(), self.stage_among(likely, sql, candidate, permit).await)
+        };
+        let ((), worker_set, (likely, staged)) =
+            tokio::join!(meanwhile, self.jobs.worker_set(), on_a_guess);
         match homes_of(worker_set?) {
             homes if homes == likely => staged,
             homes => self.stage_among(homes, sql, candidate, permit).await,

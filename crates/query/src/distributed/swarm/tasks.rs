@@ -356,6 +356,10 @@ impl Plan for OpenPlan {
         self.staged.parts((task.stage, task.index))
     }
 
+    fn tasks_with_parts_at(&self, node: u64, (stage, _): (usize, usize)) -> Vec<usize> {
+        self.staged.tasks_with_parts_at(node, stage)
+    }
+
     fn may_be_asked(&self, node: u64) -> bool {
         let sizes = &self.staged.sizes;
         self.staged.stages().iter().any(|stage| stage.has_parts)

@@ -187,6 +187,22 @@ async fn a_task_is_the_sum_of_its_parts_and_one_that_is_missing_or_doubled_is_fo
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn a_node_knows_the_tasks_that_it_holds_parts_of_and_each_task_has_its_own_size() {
+    let (rig, mut sizes) = (rig().await, sizes(0));
+    sizes.homes[0].is_eased = true;
+    let plan = rig.plan("SELECT sum(x * id) FROM t", sizes.clone()).await.unwrap();
+    let (tasks, mut held) = (0..plan.stages()[0].tasks, 0);
+    for Home { node, .. } in sizes.homes {
+        let expected = tasks.clone().filter(|&it| plan.parts((0, it)).contains(&Some(node)));
+        assert_eq!(plan.tasks_with_parts_at(node, 0), Vec::from_iter(expected));
+        held += plan.tasks_with_parts_at(node, 0).len();
+    }
+    let bytes = Vec::from_iter(tasks.clone().map(|it| plan.cached_bytes(0, it)));
+    assert!(held > tasks.len() && bytes.iter().min() < bytes.iter().max(), "{held}, {bytes:?}");
+    assert!(plan.stages()[0].scan_bytes - bytes.iter().sum::<u64>() < tasks.len() as u64);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
 async fn totals_are_sent_to_the_tiles_that_need_them() {
     let mut rig = rig().await;
     let sizes = [Sizes { approach: TWO_PASSES, broadcast_bytes: 1 << 15, ..sizes(0) }];

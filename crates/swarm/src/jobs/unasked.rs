@@ -1,0 +1,152 @@
+//! Making up for the late tasks of a wide stage without waiting for a [round](super::rounds).
+//!
+//! Most tasks take half a second, and a round takes two to reach its last holder. But all that a holder needs to be told is
+//! a time. So each relay says in its [tally](super::tally) when the tasks of its group will be late.
+//!
+//! - A node that has finished its own task reads one tally. At that time it looks once at each task of which it holds a
+//!   [part](super::parts), and makes the part if nothing is in the task's chain.
+//! - From that time the relay collects the parts of its late tasks, and fetches small ones that do not come. It claims a task
+//!   only once it has them all, in the same entry as the output.
+//!
+//! Nothing is on record until then, so a task that ends by itself after all has cost only the parts. Whatever this misses
+//! is still late a little later, and is dealt.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use apiary_bucket::Moment;
+use futures::future::join_all;
+
+use super::TaskId;
+use super::attempt::{Means, PendingHold};
+use super::parts::{self, PartMaker};
+use super::rounds::Deal;
+use super::scene::Standing;
+use super::tally::Tally;
+use super::task::Output;
+use super::timings::TIMINGS;
+use super::view::Pace;
+use super::work::Work;
+
+impl Work {
+    /// Makes this node's parts of the tasks of `stage` that turn out late.
+    pub(super) async fn help_unasked(&self, stage: usize, maker: &PartMaker<'_>) {
+        let (view, job) = (&self.view, &self.view.job);
+        let Some((relays, input)) = job.relays_of_wide(stage) else { return };
+        let is_own = |task: &TaskId| job.placement.owner(*task) == Some(self.name);
+        let own = Vec::from_iter(job.tasks(stage).filter(is_own));
+        // Without a task of its own, it would have to poll for the stage's inputs.
+        if !view.plan.may_be_asked(self.name.as_u64())
+            || own.is_empty() && !job.inputs[stage].is_empty()
+        {
+            return;
+        }
+        let mut took = Duration::ZERO;
+        for &task in &own {
+            view.until(task, |state| state.ending.is_some()).await;
+            took += view.state(task).output().map_or(Duration::ZERO, Output::took);
+        }
+        let (width, began) = (view.until_width(stage).await, self.env().now().earlier_by(took));
+        let held = view.plan.tasks_with_parts_at(self.name.as_u64(), (stage, width)).into_iter();
+        let held = held.map(|index| TaskId { stage, index }).filter(|it| !is_own(it));
+        let mut held = Vec::from_iter(held);
+        self.env().sleep_until(self.started + TIMINGS.least_age / 2).await;
+        for turn in 0.. {
+            if held.is_empty() || self.worker.board.was_crowded(Duration::ZERO) {
+                return;
+            }
+            // Any relay may have died, so each is read in turn.
+            let (sent, task) = (self.env().now(), held[turn % held.len()]);
+            let group_of = |relay: &TaskId| input.range(relay.index, width);
+            let Some(relay) = job.tasks(relays).find(|it| group_of(it).contains(&task.index))
+            else {
+                return;
+            };
+            let tally = Tally::read(view, relay).await;
+            let mut pause = TIMINGS.tick.max((sent - began) / 2).max(view.bucket.slow_poll());
+            if let Some(tally) = tally {
+                let standings = group_of(&relay).zip(tally.standings(sent));
+                for (index, _) in standings.filter(|it| it.1.has_ended()) {
+                    held.retain(|it| it.index != index);
+                }
+                match tally.late_in(view) {
+                    Some(left) if left <= TIMINGS.tally_every.0.max(pause) => {
+                        self.env().sleep(left).await;
+                        break;
+                    }
+                    // Later news can only bring it forward.
+                    Some(left) => pause = left / 2,
+                    None => {}
+                }
+            }
+            self.env().sleep_until(sent + pause).await;
+        }
+        join_all(held.into_iter().map(|task| maker.help_if_untouched(task))).await;
+    }
+
+    /// Finishes the late tasks of this `group` of `stage` out of their parts. Somebody else polls them.
+    pub(super) async fn make_up_for_late(&self, stage: usize, group: Range<usize>) {
+        let (view, job, env) = (&self.view, &self.view.job, self.env());
+        let awake = self.all_have_heard();
+        loop {
+            let standings = view.standings(stage, &group);
+            let news = view.until_standings(stage, &group, |now| now != standings);
+            match TIMINGS.group_late_at(&standings, awake) {
+                None => news.await,
+                Some(at) if env.timeout(at - env.now(), news).await.is_none() => break,
+                Some(_) => {}
+            }
+        }
+        if self.worker.board.was_crowded(Duration::ZERO) {
+            return;
+        }
+        let standings = group.clone().zip(view.standings(stage, &group));
+        let late = standings.filter(|it| it.1 == Standing::WithOwner);
+        let make_up = |(index, _)| async move {
+            let task = TaskId { stage, index };
+            let (holders, turn) = (view.plan.parts(task), self.turn_at(task));
+            if holders.iter().all(Option::is_none) || job.placement.owner(task) == Some(self.name) {
+                return;
+            }
+            let Ok(_turn) = turn.try_lock() else { return };
+            // Small parts all come in the end, so a round that deals the task to this node has nothing to add.
+            let is_taken_up = |to| to != self.name || !parts::is_small(view, task, holders.len() as u32);
+            tokio::select! {
+                biased;
+                () = view.until(task, |state| state.ending.is_some()) => {}
+                _ = view.rounds.until(|it| it.task == task && it.to.is_some_and(is_taken_up)) => {}
+                _ = self.make_up_for(task, holders.clone()) => {}
+            }
+        };
+        join_all(late.map(make_up)).await;
+    }
+
+    /// Held while this node collects the parts of `task`, asked or not.
+    pub(super) fn turn_at(&self, task: TaskId) -> Arc<tokio::sync::Mutex<()>> {
+        self.turns_at_tasks.lock().entry(task).or_default().clone()
+    }
+
+    async fn make_up_for(&self, task: TaskId, holders: Vec<Option<u64>>) -> Option<()> {
+        let view = &self.view;
+        let stake = PendingHold::new(&self.worker, view, task, true);
+        let inputs = view.inputs(task, Pace::Eager).await?;
+        let deal =
+            Deal { holders, ..Deal::summons(task, Duration::ZERO, view.usual_time(task.stage)) };
+        let results = parts::collect_unasked(view, &inputs, &deal).await.ok()?;
+        // Anything else that has happened to it is for the rounds.
+        let state = view.state(task);
+        let owner = view.job.placement.owner(task);
+        if state.attempts.len() == 1 && state.running_names().next() == owner {
+            self.attempt(task, 1, inputs, Means::Results(results), stake).await;
+        }
+        Some(())
+    }
+
+    /// By when every node has had the chance to read the job, going by how old that was when this node did.
+    pub(super) fn all_have_heard(&self) -> Moment {
+        let (job, bucket) = (&self.view.job, &self.view.bucket);
+        let age = Duration::from_millis(job.age_ms(bucket)).max(self.env().since(self.started));
+        (self.env().now() + job.waking() + bucket.round_trip() * 4).earlier_by(age)
+    }
+}
