@@ -27,8 +27,8 @@ pub(super) type Deals = BTreeMap<Dealt, Deal>;
 pub(super) struct Deal {
     /// One for each unit.
     tasks: Vec<u16>,
-    /// Those of each task.
-    rows: Vec<u64>,
+    /// Those of each task: that no card holds, and that some do.
+    rows: Vec<[u64; 2]>,
     /// All the units, as far as their holders go by them.
     runs: Vec<Run>,
 }
@@ -58,11 +58,14 @@ impl Deal {
             placed: units[0].placed_among.map(|among| (units[0].name, among)),
         };
         let tasks = homes::task_of_each(units, readers, homes, slack_rows);
-        let mut rows = vec![0; homes.len()];
-        units.iter().zip(&tasks).for_each(|(unit, &task)| rows[task] += unit.rows);
+        let mut rows = vec![[0; 2]; homes.len()];
+        for (unit, &task) in units.iter().zip(&tasks) {
+            rows[task][usize::from(unit.placed_among.is_some())] += unit.rows;
+        }
         Deal {
             rows,
-            tasks: tasks.into_iter()
+            tasks: tasks
+                .into_iter()
                 .map(|it| it.try_into().expect("a stage has a few thousand at most"))
                 .collect(),
             runs: units.chunk_by(follows).map(run).collect(),
@@ -73,7 +76,11 @@ impl Deal {
     fn units(&self) -> impl Iterator<Item = (usize, Unit)> {
         let units = self.runs.iter().flat_map(|Run { units, placed }| {
             let (first, placed_among) = (placed.map_or(0, |it| it.0), placed.map(|it| it.1));
-            (0..*units as u64).map(move |it| Unit { name: first.wrapping_add(it), rows: 0, placed_among })
+            (0..*units as u64).map(move |it| Unit {
+                name: first.wrapping_add(it),
+                rows: 0,
+                placed_among,
+            })
         });
         self.tasks.iter().map(|&task| task.into()).zip(units)
     }
@@ -91,13 +98,16 @@ impl Deal {
 }
 
 impl Stage {
-    /// The part of the bytes of its scans that falls to `task`, going by rows.
-    pub(super) fn bytes_of(&self, task: usize) -> u64 {
-        let rows = |of: &dyn Fn(&[u64]) -> u64| self.deals.values().map(|it| of(&it.rows)).sum::<u64>();
-        match (rows(&|rows| rows[task]), rows(&|rows| rows.iter().sum())) {
-            (_, 0) => self.scan_bytes / self.scan_tasks as u64,
-            (own, all) => (u128::from(self.scan_bytes) * u128::from(own) / u128::from(all)) as u64,
+    /// The bytes of its scans that fall to `task`, going by rows: those that no card holds, and those that some do.
+    pub(super) fn bytes_of(&self, task: usize) -> [u64; 2] {
+        let all_rows: u64 = self.deals.values().flat_map(|it| it.rows.as_flattened()).sum();
+        if all_rows == 0 {
+            return [self.scan_bytes / self.scan_tasks as u64, 0];
         }
+        [0, 1].map(|kind| {
+            let rows: u64 = self.deals.values().map(|it| it.rows[task][kind]).sum();
+            (u128::from(self.scan_bytes) * u128::from(rows) / u128::from(all_rows)) as u64
+        })
     }
 
     /// Which of so many `units` fall to `task`, or to that `part` of it which has this [node](apiary_swarm::jobs::Part::node).
@@ -128,15 +138,26 @@ impl StagedPlan {
         BTreeSet::from_iter(nodes).into_iter().collect()
     }
 
+    /// About how many bytes there are in the one that has this `node`.
+    pub fn part_bytes(&self, (stage, index): (usize, usize), node: Option<u64>) -> u64 {
+        let holders = || self.parts((stage, index)).into_iter().flatten().count().max(1) as u64;
+        let stage = self.stages.get(stage).filter(|stage| index < stage.scan_tasks);
+        let [unheld, held] = stage.map_or([0; 2], |stage| stage.bytes_of(index));
+        node.map_or(unheld, |_| held / holders())
+    }
+
     /// The tasks of `stage` that have one of those parts for `node`.
     pub fn tasks_with_parts_at(&self, node: u64, stage: usize) -> Vec<usize> {
         let sizes = &self.sizes;
         let home = sizes.homes.iter().chain(&sizes.away).find(|home| home.node == node);
-        let (Some(&home), Some(Stage { homes, deals, has_parts: true, .. })) = (home, self.stages.get(stage)) else {
+        let (Some(&home), Some(Stage { homes, deals, has_parts: true, .. })) =
+            (home, self.stages.get(stage))
+        else {
             return Vec::new();
         };
         let held = deals.values().flat_map(Deal::units).filter(|(task, unit)| {
-            placement::may_hold(unit, home, sizes) && placement::other_reader(unit, homes[*task], sizes) == Some(home)
+            placement::may_hold(unit, home, sizes)
+                && placement::other_reader(unit, homes[*task], sizes) == Some(home)
         });
         BTreeSet::from_iter(held.map(|(task, _)| task)).into_iter().collect()
     }

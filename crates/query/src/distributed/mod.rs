@@ -211,7 +211,7 @@ impl StagedPlan {
     /// About how many bytes of files a task reads, which its node may have cached.
     pub fn cached_bytes(&self, stage: usize, task: usize) -> u64 {
         let stage = self.stages.get(stage).filter(|stage| task < stage.scan_tasks);
-        stage.map_or(0, |stage| stage.bytes_of(task))
+        stage.map_or(0, |stage| stage.bytes_of(task).iter().sum())
     }
 
     /// Whether the task that gave `descriptor` found a fair part of its files in no cache.

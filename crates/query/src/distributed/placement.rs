@@ -48,7 +48,8 @@ fn last_cache_of(unit: &Unit, present: &[Home]) -> Option<u64> {
 pub(super) fn may_hold(unit: &Unit, home: Home, sizes: &Sizes) -> bool {
     let Some(last_cache) = last_cache_of(unit, &sizes.homes) else { return false };
     let (all, distance) = (sizes.homes.iter().chain(&sizes.away), home.distance(unit.name));
-    let mut preferred = all.filter(|it| it.cache <= last_cache && it.distance(unit.name) < distance);
+    let mut preferred =
+        all.filter(|it| it.cache <= last_cache && it.distance(unit.name) < distance);
     preferred.next().is_none_or(|one| preferred.all(|other| other.site == one.site))
 }
 

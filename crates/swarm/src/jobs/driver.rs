@@ -17,7 +17,7 @@ use parking_lot::Mutex;
 
 use super::attempt::Means;
 use super::late::Action;
-use super::parts::PartMaker;
+use super::parts::{self, PartMaker};
 use super::rounds::{Deal, Dealt};
 use super::scene::{By, Scene, Seen, SeenRelay, Standing};
 use super::tally::Tally;
@@ -114,6 +114,7 @@ impl Work {
                 watches.push(Watch { relay, group, tally: None, told, looked: None });
             }
         }
+        let is_helped = has_holders && relays.is_some() && parts::are_small(view, first);
         let (mut refusals, mut refused_between) = (0, None);
         env.sleep_until(ready + TIMINGS.least_age / 2).await;
         loop {
@@ -136,7 +137,7 @@ impl Work {
                 outrun
                     .lock()
                     .extend(scene.tasks.iter().filter(was_lost).map(|it| (stage, it.owner)));
-                scene.is_helped = has_holders && !watches.is_empty();
+                scene.is_helped = is_helped;
                 scene.outrun.extend(outrun.lock().iter().filter(|it| it.0 < stage).map(|it| it.1));
                 TIMINGS.next(&scene, env.now())
             };

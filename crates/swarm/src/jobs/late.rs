@@ -137,12 +137,16 @@ impl Timings {
     }
 
     /// When those of so many `tasks` that have not `ended` are late, as far as can be told yet.
-    fn late_at(&self, mut ended: Vec<(Moment, Duration, By)>, tasks: usize, awake: Moment) -> Option<Moment> {
+    fn late_at(
+        &self,
+        mut ended: Vec<(Moment, Duration, By)>,
+        tasks: usize,
+        awake: Moment,
+    ) -> Option<Moment> {
         ended.sort();
         let began = ended.iter().map(|&(at, took, _)| at.earlier_by(took)).min()?;
         let after_mark = |&(part, times_again): &(f64, f64)| {
-            let (reached, ..) =
-                *ended.get(((tasks as f64 * part) as usize).max(1) - 1)?;
+            let (reached, ..) = *ended.get(((tasks as f64 * part) as usize).max(1) - 1)?;
             Some(reached + (reached - began).mul_f64(times_again))
         };
         let due = self.marks.iter().filter_map(after_mark).min()?;

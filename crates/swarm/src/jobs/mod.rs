@@ -169,9 +169,16 @@ pub trait Plan: Any + Send + Sync {
         Vec::new()
     }
 
+    /// About how many bytes there are in the [part](Plan::parts) of `task` that has this `node`.
+    fn part_bytes(&self, task: TaskId, _node: Option<u64>) -> u64 {
+        self.cached_bytes(task) / self.parts(task).len().max(1) as u64
+    }
+
     /// Those of a stage's so many tasks that have a [part](Plan::parts) for `node`.
     fn tasks_with_parts_at(&self, node: u64, (stage, tasks): (usize, usize)) -> Vec<usize> {
-        (0..tasks).filter(|&index| self.parts(TaskId { stage, index }).contains(&Some(node))).collect()
+        (0..tasks)
+            .filter(|&index| self.parts(TaskId { stage, index }).contains(&Some(node)))
+            .collect()
     }
 
     /// Whether `node` may be named for a [part](Plan::parts) of any task.

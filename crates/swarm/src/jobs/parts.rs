@@ -1,8 +1,8 @@
 //! Sharing a task that is late, or has been taken over, among the nodes that have its data.
 //!
 //! A task's data is cached at its own node, and a second time, in *parts*, at several others. Any other node has
-//! little or none of it, and would take longer to fetch it than the rest of the job takes. So a [round](super::rounds) asks
-//! each of those nodes for the result of its part, and names one that is to publish them as one.
+//! little or none of it, and would take longer to fetch it than the rest of the job takes. So each of those
+//! nodes makes the result of its part, [unasked](super::unasked) or by a [round](super::rounds), and one publishes them as one.
 //!
 //! That node claims the task and publishes as ever, so the chain alone decides what counts. The results of parts
 //! are hints: one that does not come it makes itself.
@@ -23,7 +23,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::Semaphore;
 
 use super::board::Board;
-use super::reports::{Doing, time_to_fetch};
+use super::reports::{Doing, time_for_bytes, time_to_fetch};
 use super::rounds::{Deal, Round};
 use super::task::{Interest, Output};
 use super::timings::TIMINGS;
@@ -91,12 +91,21 @@ pub(super) async fn run(
 }
 
 /// The results of the parts of `deal`, which no round has. Only small ones are fetched.
-pub(super) async fn collect_unasked(view: &View, inputs: &Results, deal: &Deal) -> Result<Vec<Bytes>, Fault> {
+pub(super) async fn collect_unasked(
+    view: &View,
+    inputs: &Results,
+    deal: &Deal,
+) -> Result<Vec<Bytes>, Fault> {
     collect(view, None, inputs, deal).await
 }
 
 /// The results of the parts of `deal`, for this node if it is the `claimant` of their task.
-async fn collect(view: &View, claimant: Option<NodeId>, inputs: &Results, deal: &Deal) -> Result<Vec<Bytes>, Fault> {
+async fn collect(
+    view: &View,
+    claimant: Option<NodeId>,
+    inputs: &Results,
+    deal: &Deal,
+) -> Result<Vec<Bytes>, Fault> {
     let (task, count) = (deal.task, deal.holders.len() as u32);
     // Each part that is fetched here may yet come from its node, so large ones are fetched one at a time.
     let fetching = &Semaphore::new(if is_cheap(view, task, count) { PARTS_AT_ONCE } else { 1 });
@@ -138,22 +147,37 @@ fn is_cheap(view: &View, task: TaskId, parts: u32) -> bool {
     time_to_fetch(view, task, false) / parts <= TIMINGS.cheap_fetch
 }
 
-/// Whether each of so many `parts` of `task` is worth fetching at full speed.
-pub(super) fn is_small(view: &View, task: TaskId, parts: u32) -> bool {
-    time_to_fetch(view, task, false) / parts <= TIMINGS.small_part.0
+/// Whether the part of `task` that `node` holds is worth fetching at full speed.
+fn is_small(view: &View, task: TaskId, node: Option<u64>) -> bool {
+    time_for_bytes(view, view.plan.part_bytes(task, node), false) <= TIMINGS.small_part.0
+}
+
+pub(super) fn are_small(view: &View, task: TaskId) -> bool {
+    view.plan.parts(task).into_iter().all(|node| is_small(view, task, node))
 }
 
 /// If the part of this `number` is small and only its holder has been asked, when to fetch it at full speed. A slow holder is
 /// asked by every late task near it, and would take as long as those themselves.
-fn patience_if_small(view: &View, deal: &Deal, number: usize, (for_eased, for_sound): (Duration, Duration)) -> Option<Duration> {
+fn patience_if_small(
+    view: &View,
+    deal: &Deal,
+    number: usize,
+    (for_eased, for_sound): (Duration, Duration),
+) -> Option<Duration> {
     let ((_, times), parts) = (TIMINGS.small_part, deal.holders.len() as u32);
-    if !is_small(view, deal.task, parts) || deal.beside.contains_key(&number) || deal.instead.contains_key(&number) {
+    if !is_small(view, deal.task, deal.holders[number])
+        || deal.beside.contains_key(&number)
+        || deal.instead.contains_key(&number)
+    {
         return None;
     }
     let Some(holder) = deal.holders[number] else { return Some(Duration::ZERO) };
     let for_holder = match view.plan.is_eased(holder) {
         true => for_eased,
-        false => for_sound + Duration::from_millis(deal.usual_ms?.max(deal.waited_ms / 2)) / parts * times,
+        false => {
+            for_sound
+                + Duration::from_millis(deal.usual_ms?.max(deal.waited_ms / 2)) / parts * times
+        }
     };
     Some(view.bucket.round_trip() * 3 + for_holder)
 }

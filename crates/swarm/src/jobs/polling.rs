@@ -92,7 +92,13 @@ pub(super) struct Changes {
 }
 
 impl Changes {
-    pub(super) fn note(&mut self, count: u64, concerned: ParticipantSet, roster: &Roster, now: Moment) {
+    pub(super) fn note(
+        &mut self,
+        count: u64,
+        concerned: ParticipantSet,
+        roster: &Roster,
+        now: Moment,
+    ) {
         self.bustle = self.bustle(now) + count as f64 / BUSTLE_FADES_IN.as_secs_f64();
         self.surge = self.faded(self.surge, SURGE_FADES_IN, now)
             + count as f64 / SURGE_FADES_IN.as_secs_f64();

@@ -134,12 +134,16 @@ impl Drop for Reported<'_> {
 }
 
 pub(super) fn time_to_fetch(view: &View, task: TaskId, is_crowded: bool) -> Duration {
+    time_for_bytes(view, view.plan.cached_bytes(task), is_crowded)
+}
+
+pub(super) fn time_for_bytes(view: &View, bytes: u64, is_crowded: bool) -> Duration {
     let bytes_per_s = match (view.bucket.is_near(), is_crowded) {
         (true, _) => NEAR_BYTES_PER_S,
         (false, false) => DISTANT_BYTES_PER_S,
         (false, true) => CROWDED_BYTES_PER_S,
     };
-    Duration::from_secs_f64(view.plan.cached_bytes(task) as f64 / bytes_per_s)
+    Duration::from_secs_f64(bytes as f64 / bytes_per_s)
 }
 
 /// Whether any node can have reported on a job of this `age`.

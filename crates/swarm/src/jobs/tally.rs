@@ -47,7 +47,12 @@ impl Tally {
 
     /// Keeps the tally of `relay`, which reads this `group` of `stage`, until all of those have ended.
     /// Somebody else polls them. None is late before all nodes are `awake`.
-    pub(super) async fn keep(view: &View, relay: TaskId, (stage, group): (usize, Range<usize>), awake: Moment) {
+    pub(super) async fn keep(
+        view: &View,
+        relay: TaskId,
+        (stage, group): (usize, Range<usize>),
+        awake: Moment,
+    ) {
         let (env, key) = (view.bucket.env(), view.job.key().tally(view.job.nonce, relay));
         let began = env.now();
         let is_worth_telling = |tasks: &[Standing]| {
@@ -60,7 +65,8 @@ impl Tally {
         loop {
             let (standings, now) = (view.standings(stage, &group), env.now());
             let next_in = TIMINGS.tally_every.1.max((now - began) / 4).max(view.bucket.slow_poll());
-            let (written_ms, late_at) = (view.job.age_ms(&view.bucket), TIMINGS.group_late_at(&standings, awake));
+            let (written_ms, late_at) =
+                (view.job.age_ms(&view.bucket), TIMINGS.group_late_at(&standings, awake));
             let tally = Tally {
                 written_ms,
                 late_ms: late_at.map(|at| written_ms + (at - now).as_millis() as u64),

@@ -1,4 +1,4 @@
-//! All that times the [rounds](super::rounds). The reasons are in `journal/rounds.md`.
+//! All that times the [rounds](super::rounds). The reasons are in `journal/rounds.md` and `journal/helping-unasked.md`.
 
 use std::time::Duration;
 
@@ -55,11 +55,10 @@ pub(super) struct Timings {
     pub(super) cheap_fetch: Duration,
 }
 
-fn knob(name: &str, usual: u64) -> u64 { std::env::var(name).map_or(usual, |it| it.parse().unwrap()) }
-pub(super) static TIMINGS: std::sync::LazyLock<Timings> = std::sync::LazyLock::new(|| Timings {
-    marks: [(0.75, knob("M1", 30) as f64 / 100.0), (0.5, knob("M2", 120) as f64 / 100.0)],
-    for_the_unasked: Duration::from_millis(knob("HELP", 2_000)),
-    head_starts: (Duration::from_millis(knob("HE", 200)), Duration::from_millis(knob("HS", 500))),
+pub(super) const TIMINGS: Timings = Timings {
+    marks: [(0.75, 0.3), (0.5, 1.2)],
+    for_the_unasked: Duration::from_secs(2),
+    head_starts: (Duration::from_millis(400), Duration::from_millis(800)),
     fewest_tasks_of_site: 12,
     site_lags_by: 5,
     least_age: Duration::from_millis(1_500),
@@ -67,15 +66,15 @@ pub(super) static TIMINGS: std::sync::LazyLock<Timings> = std::sync::LazyLock::n
     wait_for_refusals: (Duration::from_secs(1), Duration::from_secs(4)),
     relay_margin: Duration::from_millis(800),
     most_substitutes: 2,
-    fetched_bytes_per_site: knob("FBS", 6) << 20,
+    fetched_bytes_per_site: 6 << 20,
     worth_fetching_one_in: 14,
     first_tally: Duration::from_secs(3),
-    tally_every: (Duration::from_millis(knob("TE", 700)), Duration::from_millis(1_500)),
+    tally_every: (Duration::from_millis(700), Duration::from_millis(1_500)),
     look_unbidden_every: Duration::from_secs(8),
     tick: Duration::from_millis(300),
     usual_stage: Duration::from_secs(6),
-    pause_per_look: Duration::from_millis(knob("PL", 140)),
-    looks_per_age: knob("LA", 3) as u32,
+    pause_per_look: Duration::from_millis(140),
+    looks_per_age: 3,
     stand_bys_wait: (Duration::from_secs(4), Duration::from_millis(1_500)),
     driver_says_every: Duration::from_secs(2),
     time_per_deputy: Duration::from_millis(250),
@@ -83,7 +82,7 @@ pub(super) static TIMINGS: std::sync::LazyLock<Timings> = std::sync::LazyLock::n
     time_to_ask: Duration::from_secs(2),
     small_part: (Duration::from_secs(2), 3),
     cheap_fetch: Duration::from_millis(500),
-});
+};
 
 impl Timings {
     /// `pause`, or more in a stage of this `age`. That adds a few percent to its wait, for far fewer requests.

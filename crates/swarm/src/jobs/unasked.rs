@@ -111,12 +111,12 @@ impl Work {
             }
             let Ok(_turn) = turn.try_lock() else { return };
             // Small parts all come in the end, so a round that deals the task to this node has nothing to add.
-            let is_taken_up = |to| to != self.name || !parts::is_small(view, task, holders.len() as u32);
+            let is_taken_up = |to| to != self.name || !parts::are_small(view, task);
             tokio::select! {
                 biased;
                 () = view.until(task, |state| state.ending.is_some()) => {}
                 _ = view.rounds.until(|it| it.task == task && it.to.is_some_and(is_taken_up)) => {}
-                _ = self.make_up_for(task, holders.clone()) => {}
+                _ = self.make_up_for(task, holders) => {}
             }
         };
         join_all(late.map(make_up)).await;

@@ -118,7 +118,18 @@ impl Work {
         let (started, dropped) = (worker.env().now(), CancellationToken::new());
         let _on_drop = dropped.clone().drop_guard();
         let (backlog, has_taken_over, tallies, turns_at_tasks) = Default::default();
-        Work { worker, view, name, started, backlog, has_taken_over, tallies, turns_at_tasks, dropped, _on_drop }
+        Work {
+            worker,
+            view,
+            name,
+            started,
+            backlog,
+            has_taken_over,
+            tallies,
+            turns_at_tasks,
+            dropped,
+            _on_drop,
+        }
     }
 
     pub(super) fn env(&self) -> &Env {

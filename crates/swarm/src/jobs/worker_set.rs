@@ -165,7 +165,9 @@ impl WorkerSet {
     /// Learns who has lagged, if hundreds may have and that has not just been read.
     pub(super) async fn catch_up_on_laggards(&self, member: &Member) {
         let was_read = |at: &Moment| self.bucket.env().since(*at) < LAGGARDS_KNOWN_FOR;
-        if member.roster().alive().count() > SMALLEST && !self.rests_read_at.lock().as_ref().is_some_and(was_read) {
+        if member.roster().alive().count() > SMALLEST
+            && !self.rests_read_at.lock().as_ref().is_some_and(was_read)
+        {
             self.read_rests().await;
         }
     }
@@ -240,7 +242,10 @@ impl WorkerSet {
                     }
                     let (began, build) = (now, job.build);
                     rests.remove(&at);
-                    rests.insert(key(node, remedy), Rest { began, seconds, build, remedy, good_scans: 0 });
+                    rests.insert(
+                        key(node, remedy),
+                        Rest { began, seconds, build, remedy, good_scans: 0 },
+                    );
                 }
             }
         }

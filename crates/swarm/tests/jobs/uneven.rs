@@ -208,11 +208,7 @@ impl Plan for Scan {
     }
 
     fn cached_bytes(&self, task: TaskId) -> u64 {
-        let bytes = |(_, tiles): &(usize, Vec<Tile>)| tiles.iter().map(Tile::bytes).sum::<u64>();
-        if task.stage > 0 {
-            return 0;
-        }
-        bytes(&self.deal.tasks[task.index])
+        self.deal.tasks[task.index].1.iter().filter(|_| task.stage == 0).map(Tile::bytes).sum()
     }
 
     fn parts(&self, task: TaskId) -> Vec<Option<u64>> {
@@ -491,7 +487,9 @@ async fn slow_boards_hold_up_only_the_first_scans_that_meet_them() {
 
     let eased = async |farm: &Farm| {
         let deal = farm.plan(&farm.nodes[0]).await.1;
-        BTreeSet::from_iter(deal.nodes.iter().filter(|it| deal.eased.contains(it.1)).map(|it| *it.0))
+        BTreeSet::from_iter(
+            deal.nodes.iter().filter(|it| deal.eased.contains(it.1)).map(|it| *it.0),
+        )
     };
     let before = eased(&farm).await;
     farm.boot().await;
@@ -524,7 +522,7 @@ async fn late_tasks_of_short_scans_are_made_up_for_sooner_than_a_round_could() {
     farm.slow_down();
     farm.ask("the first short scans", 2, 4).await;
     let later = farm.ask("short scans", 2, 10).await;
-    assert!(later.tail() < 2.5);
+    assert!(later.tail() < 3.0 && later.work < 1.2);
 }
 
 #[tokio::test(start_paused = true)]

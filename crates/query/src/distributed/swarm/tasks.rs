@@ -356,6 +356,10 @@ impl Plan for OpenPlan {
         self.staged.parts((task.stage, task.index))
     }
 
+    fn part_bytes(&self, task: TaskId, node: Option<u64>) -> u64 {
+        self.staged.part_bytes((task.stage, task.index), node)
+    }
+
     fn tasks_with_parts_at(&self, node: u64, (stage, _): (usize, usize)) -> Vec<usize> {
         self.staged.tasks_with_parts_at(node, stage)
     }

@@ -199,7 +199,11 @@ async fn a_node_knows_the_tasks_that_it_holds_parts_of_and_each_task_has_its_own
     }
     let bytes = Vec::from_iter(tasks.clone().map(|it| plan.cached_bytes(0, it)));
     assert!(held > tasks.len() && bytes.iter().min() < bytes.iter().max(), "{held}, {bytes:?}");
-    assert!(plan.stages()[0].scan_bytes - bytes.iter().sum::<u64>() < tasks.len() as u64);
+    assert!(plan.stages()[0].scan_bytes - bytes.iter().sum::<u64>() < 2 * tasks.len() as u64);
+    for (task, bytes) in tasks.zip(bytes) {
+        let parts = plan.parts((0, task)).into_iter().map(|it| plan.part_bytes((0, task), it));
+        assert!(parts.sum::<u64>().abs_diff(bytes) < 16, "task {task}");
+    }
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
