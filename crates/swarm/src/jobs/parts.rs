@@ -116,7 +116,13 @@ async fn collect(
             let head_starts = claimant.map_or(TIMINGS.head_starts, |_| Default::default());
             let patience = patience_if_small(view, deal, part.number, head_starts);
             match (patience, claimant) {
-                (Some(patience), _) => view.bucket.env().sleep(patience).await,
+                (Some(patience), Some(_)) => view.bucket.env().sleep(patience).await,
+                (Some(patience), None) => {
+                    view.bucket
+                        .env()
+                        .timeout(patience, until_holder_is_late(view, deal, part))
+                        .await;
+                }
                 (None, Some(name)) => until_worth_fetching(view, name, deal, part.number).await,
                 (None, None) => std::future::pending().await,
             }
@@ -180,6 +186,21 @@ fn patience_if_small(
         }
     };
     Some(view.bucket.round_trip() * 3 + for_holder)
+}
+
+/// The task of `stage` that belongs to the holder of `part`.
+fn task_of_holder(view: &View, stage: usize, part: Part) -> Option<TaskId> {
+    let holder = NodeId::from_u64(part.node?);
+    view.job.tasks(stage).find(|&it| view.job.placement.owner(it) == Some(holder))
+}
+
+/// Resolves if the holder of `part` turns out to be well behind with its own task, before which it makes no part unasked.
+async fn until_holder_is_late(view: &View, deal: &Deal, part: Part) {
+    view.bucket.env().sleep(Duration::from_millis(deal.usual_ms.unwrap_or(0) / 2)).await;
+    match task_of_holder(view, deal.task.stage, part) {
+        Some(own) if view.cursor(own).is_touched(&view.bucket).await == Ok(false) => {}
+        _ => std::future::pending().await,
+    }
 }
 
 /// Leaves the part of this `number` to the nodes that `deal` names, and to the others who are running its task.
@@ -287,10 +308,8 @@ impl<'a> PartMaker<'a> {
 
     /// Whether the holder of `part` has finished its own task of `stage` since a round found it late.
     async fn has_caught_up(&self, stage: usize, part: Part) -> bool {
-        let (job, holder) = (&self.view.job, part.node.map(NodeId::from_u64));
-        let Some(own) = job.tasks(stage).find(|&it| job.placement.owner(it) == holder) else {
-            return false;
-        };
+        let Some(own) = task_of_holder(self.view, stage, part) else { return false };
+        let holder = part.node.map(NodeId::from_u64);
         self.view.look(own, Interest::Ending).await.is_ok_and(|it| it.winner() == holder)
     }
 
