@@ -253,6 +253,15 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
+    async fn a_task_that_gets_help_unasked_is_dealt_only_if_that_has_not_ended_it() {
+        let scene = scene(Env::simulated(1).now(), By::Owner, |it| (it < 36).then_some(10));
+        let group = Vec::from_iter(scene.tasks.iter().map(|it| it.standing));
+        let late_at = TIMINGS.group_late_at(&group, scene.awake);
+        assert_eq!(late_at, Some(scene.ready + Duration::from_secs(13)));
+        assert_eq!(first_round(&Scene { is_helped: true, ..scene }).unwrap().0, 150);
+    }
+
+    #[tokio::test(start_paused = true)]
     async fn tasks_that_only_wait_their_turn_are_late_at_the_very_end_if_at_all() {
         let after = |ended| late_after(By::Owner, |it| (it < ended).then_some(it as u64 + 1));
         assert!((1..TASKS).all(|ended| after(ended).is_none_or(|at| at > 10 * 46)));

@@ -196,7 +196,9 @@ fn task_of_holder(view: &View, stage: usize, part: Part) -> Option<TaskId> {
 
 /// Resolves if the holder of `part` turns out to be well behind with its own task, before which it makes no part unasked.
 async fn until_holder_is_late(view: &View, deal: &Deal, part: Part) {
-    view.bucket.env().sleep(Duration::from_millis(deal.usual_ms.unwrap_or(0) / 2)).await;
+    // Until then the task's own node is likely to be done before a fetch would be.
+    let usual = Duration::from_millis(deal.usual_ms.unwrap_or(0));
+    view.bucket.env().sleep(usual + TIMINGS.cheap_fetch).await;
     match task_of_holder(view, deal.task.stage, part) {
         Some(own) if view.cursor(own).is_touched(&view.bucket).await == Ok(false) => {}
         _ => std::future::pending().await,

@@ -58,7 +58,7 @@ pub(super) struct Timings {
 pub(super) const TIMINGS: Timings = Timings {
     marks: [(0.75, 0.3), (0.5, 1.2)],
     for_the_unasked: Duration::from_secs(2),
-    head_starts: (Duration::from_millis(300), Duration::from_millis(700)),
+    head_starts: (Duration::from_millis(300), Duration::from_secs(1)),
     fewest_tasks_of_site: 12,
     site_lags_by: 5,
     least_age: Duration::from_millis(1_500),

@@ -526,6 +526,17 @@ async fn late_tasks_of_short_scans_are_made_up_for_sooner_than_a_round_could() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn the_task_of_a_board_that_has_stuck_is_done_from_the_other_cards_without_a_round() {
+    let mut farm = Farm::start().await;
+    farm.tiles.retain(|tile| tile.holders.is_some());
+    farm.ask("waking", 1, 1).await;
+    farm.slowness[DOOMED_SHED].store(100_000, Relaxed);
+    let stuck = farm.ask("one board has stuck", 1, 1).await;
+    assert!(!farm.shared.requests.lock().contains_key("rounds"));
+    assert!(stuck.tail() < 2.0 && stuck.tiles_fetched == 0);
+}
+
+#[tokio::test(start_paused = true)]
 async fn no_board_is_eased_because_a_few_tiles_have_most_of_the_work() {
     let mut farm = Farm::start().await;
     farm.tiles.iter_mut().step_by(20).for_each(|tile| tile.surprise = 24);
