@@ -3,6 +3,7 @@
 //! The [driver](super::driver) could not poll 700 chains through one link. From 40 tallies it knows the whole stage,
 //! and from their silence which relays to replace.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::time::Duration;
 
@@ -20,8 +21,26 @@ pub(super) struct Tally {
     written_ms: u64,
     /// Another follows within this long, unless all have ended.
     next_in_ms: u64,
+    /// The age of the job at which those that have not ended are late, if that can be told.
+    late_ms: Option<u64>,
     /// With the time since each ending.
     tasks: Vec<Standing<u64>>,
+}
+
+/// What a holder needs to know of some tasks, to help [unasked](super::unasked). The driver keeps one of the whole stage.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub(super) struct Outlook {
+    pub(super) tasks: Range<usize>,
+    /// Those that are not known to have ended, and the age of the job at which they are late.
+    pub(super) open: BTreeSet<usize>,
+    pub(super) late_ms: Option<u64>,
+}
+
+impl Outlook {
+    /// No relay has this name, since none is of a stage that has relays itself.
+    pub(super) fn key(view: &View, stage: usize) -> String {
+        view.job.key().tally(view.job.nonce, TaskId { stage, index: 0 })
+    }
 }
 
 impl Tally {
@@ -33,14 +52,25 @@ impl Tally {
         Duration::from_millis(self.next_in_ms)
     }
 
+    /// What this says to holders, if it is of that `group`.
+    pub(super) fn outlook(&self, group: Range<usize>) -> Outlook {
+        let open = group.clone().zip(&self.tasks).filter(|it| !it.1.has_ended());
+        Outlook { late_ms: self.late_ms, open: open.map(|it| it.0).collect(), tasks: group }
+    }
+
     /// How the group stood, if this was written `at` that moment.
     pub(super) fn standings(&self, at: Moment) -> impl Iterator<Item = Standing> {
         self.tasks.iter().map(move |it| it.timed(|ago| at.earlier_by(Duration::from_millis(ago))))
     }
 
     /// Keeps the tally of `relay`, which reads this `group` of `stage`, until all of those have ended.
-    /// Somebody else polls them.
-    pub(super) async fn keep(view: &View, relay: TaskId, stage: usize, group: Range<usize>) {
+    /// Somebody else polls them. None is late before all nodes are `awake`.
+    pub(super) async fn keep(
+        view: &View,
+        relay: TaskId,
+        (stage, group): (usize, Range<usize>),
+        awake: Moment,
+    ) {
         let (env, key) = (view.bucket.env(), view.job.key().tally(view.job.nonce, relay));
         let began = env.now();
         let is_worth_telling = |tasks: &[Standing]| {
@@ -53,8 +83,11 @@ impl Tally {
         loop {
             let (standings, now) = (view.standings(stage, &group), env.now());
             let next_in = TIMINGS.tally_every.1.max((now - began) / 4).max(view.bucket.slow_poll());
+            let (written_ms, late_at) =
+                (view.job.age_ms(&view.bucket), TIMINGS.group_late_at(&standings, awake));
             let tally = Tally {
-                written_ms: view.job.age_ms(&view.bucket),
+                written_ms,
+                late_ms: late_at.map(|at| written_ms + (at - now).as_millis() as u64),
                 next_in_ms: next_in.as_millis() as u64,
                 tasks: Vec::from_iter(
                     standings.iter().map(|it| it.timed(|at| (now - at).as_millis() as u64)),

@@ -1,12 +1,14 @@
-//! All that times the [rounds](super::rounds). The reasons are in `journal/rounds.md`.
+//! All that times the [rounds](super::rounds). The reasons are in `journal/rounds.md` and `journal/helping-unasked.md`.
 
 use std::time::Duration;
 
 pub(super) struct Timings {
     /// Once this part of a stage has ended, the rest get this many times as long again.
     pub(super) marks: [(f64, f64); 2],
-    /// A task is dealt this long before it is late: word of it is that old, and its round has to get to its holders.
-    pub(super) lead: Duration,
+    /// For so long a late task of a wide stage is left to those who help [unasked](super::unasked).
+    pub(super) for_the_unasked: Duration,
+    /// Their relay waits so much longer for a part than after a round: for an eased holder, and for any other.
+    pub(super) head_starts: (Duration, Duration),
     /// A site of so many tasks is late as a whole if half of the stage has ended, and it lags by this factor.
     pub(super) fewest_tasks_of_site: usize,
     pub(super) site_lags_by: usize,
@@ -55,7 +57,8 @@ pub(super) struct Timings {
 
 pub(super) const TIMINGS: Timings = Timings {
     marks: [(0.75, 0.3), (0.5, 1.2)],
-    lead: Duration::from_secs(1),
+    for_the_unasked: Duration::from_secs(2),
+    head_starts: (Duration::from_millis(300), Duration::from_secs(1)),
     fewest_tasks_of_site: 12,
     site_lags_by: 5,
     least_age: Duration::from_millis(1_500),
@@ -77,7 +80,7 @@ pub(super) const TIMINGS: Timings = Timings {
     time_per_deputy: Duration::from_millis(250),
     poll_part_every: (Duration::from_millis(150), Duration::from_secs(1)),
     time_to_ask: Duration::from_secs(2),
-    small_part: (Duration::from_secs(1), 3),
+    small_part: (Duration::from_secs(2), 3),
     cheap_fetch: Duration::from_millis(500),
 };
 
