@@ -7,7 +7,7 @@ use datafusion::common::tree_node::Transformed;
 use datafusion::logical_expr::LogicalPlan;
 
 use super::pre_evaluation::{self, Phase};
-use super::summaries::{self, Report, partials, series_keys};
+use super::summaries::{self, Report, idle_limits, partials, restatements, series_keys};
 use super::{
     Planning, Refined, as_of, first_of_key, group_constants, low_memory, open_ends, ranked_limit,
     single_value, spellings, time_differences,
@@ -30,6 +30,10 @@ impl Planning {
 
         let narrow = as_of::rewrite(self, &refined.plan);
         if let Some(plan) = rewrites.apply_async(Rewrite::AsOfBounds, narrow).await? {
+            refined.plan = plan;
+        }
+        let restate = || restatements::rewrite(&self.state, &refined.plan);
+        if let Some(plan) = rewrites.apply(Rewrite::Restatement, restate)? {
             refined.plan = plan;
         }
         self.join_window_totals(&mut refined)?;
@@ -77,11 +81,17 @@ impl Planning {
         rewrites.apply_async(rewrite, self.facts.unless_fruitless(&key, work)).await
     }
 
-    /// If summaries leave much to read for want of the names of the series, it finds those and tries again.
+    /// If summaries leave much to read for want of the extremes of a reading or the names of the series, it finds those and tries again.
     async fn summarise(&self, refined: &mut Refined, packs: &Indexes, name: &str) -> Result<()> {
         let mut report = Report::default();
         let cover = summaries::rewrite(self, packs, &refined.plan, &mut report);
         let mut covered = self.apply(Rewrite::Summaries, ("cover", name), cover).await?;
+        let move_limits = idle_limits::rewrite(self, packs, &refined.plan, &report);
+        if let Some(plan) = self.apply(Rewrite::Summaries, ("limits", name), move_limits).await? {
+            (refined.plan, report) = (plan, Report::default());
+            let cover = summaries::rewrite(self, packs, &refined.plan, &mut report);
+            covered = self.apply(Rewrite::Summaries, ("cover by limits", name), cover).await?;
+        }
         let list = series_keys::rewrite(self, packs, &refined.plan, (covered.as_ref(), &report));
         if let Some(plan) = self.apply(Rewrite::Summaries, ("keys", name), list).await? {
             (refined.plan, report) = (plan, Report::default());

@@ -8,22 +8,26 @@
 //!                                                 Aggregate: min(humidity), max(humidity)
 //! ```
 //!
-//! That keeps two values for each group and not a set, and every rollup has them.
+//! That keeps two values for each group and not a set, and every rollup has them. Likewise a count that is only
+//! compared with 0, such as `count(*) FILTER (WHERE battery < 3.3) > 0`, is told by an extreme.
 
 use std::sync::Arc;
 
 use apiary_dialect::functions::aggregate::amend;
 use apiary_dialect::functions::arithmetic::ONE_NAN_NAME;
 use apiary_exec::tree::Walk;
+use arrow::datatypes::DataType;
 use datafusion::common::tree_node::TreeNodeRecursion;
-use datafusion::common::{Column, Result, ScalarValue};
+use datafusion::common::{Column, DFSchema, Result, ScalarValue};
 use datafusion::functions_aggregate::min_max::{max_udaf, min_udaf};
-use datafusion::logical_expr::expr::AggregateFunction;
+use datafusion::logical_expr::expr::{AggregateFunction, Case};
 use datafusion::logical_expr::{
-    Aggregate, BinaryExpr, Expr, ExprSchemable, Filter, LogicalPlan, Operator, ident, lit, when,
+    Aggregate, BinaryExpr, Expr, ExprSchemable, Filter, LogicalPlan, Operator, binary_expr, ident,
+    lit, when,
 };
 
 use super::first_of_key::named_as;
+use super::summaries::widened;
 
 pub(super) fn rewrite(plan: &LogicalPlan) -> Result<Option<LogicalPlan>> {
     // These pass on no column that they do not name.
@@ -35,13 +39,28 @@ pub(super) fn rewrite(plan: &LogicalPlan) -> Result<Option<LogicalPlan>> {
     }
     let (input, groups, calls) = in_one_step(aggregate);
     let (above, names) = (plan.expressions(), aggregate.schema.columns());
-    let (mut new_calls, mut outputs) = (Vec::new(), Vec::new());
+    let (mut new_calls, mut outputs, mut has_changed) = (Vec::new(), Vec::new(), false);
     for (number, (call, name)) in calls.iter().zip(&names[groups.len()..]).enumerate() {
         let named = |what| format!("{what}{{{number}}}");
-        let is_wanted_exactly = above.iter().any(|it| it.column_refs().contains(name))
-            || tells_two_from_more(&filter.predicate, name)?;
+        let is_shown = above.iter().any(|it| it.column_refs().contains(name));
+        if !is_shown
+            && !tells_from_more(&filter.predicate, name, 1)?
+            && let Some(Any { call, limit }) = Any::of(call, input.schema(), !groups.is_empty())
+        {
+            let (is_any, result) = (call.is_none(), ident(named("any")));
+            new_calls.extend(call.map(|it| it.alias(named("any"))));
+            let is_any = match limit {
+                _ if is_any => lit(true),
+                Some((operator, limit)) => binary_expr(result, operator, limit),
+                None => result.is_not_null(),
+            };
+            outputs.push(when(is_any, lit(1i64)).otherwise(lit(0i64))?);
+            has_changed = true;
+            continue;
+        }
+        let is_wanted_exactly = is_shown || tells_from_more(&filter.predicate, name, 2)?;
         let value = counted_value(call).filter(|value| {
-            let has_order = |it: arrow::datatypes::DataType| it.is_numeric() || it.is_temporal();
+            let has_order = |it: DataType| it.is_numeric() || it.is_temporal();
             !is_wanted_exactly && value.get_type(input.schema()).is_ok_and(has_order)
         });
         let Some(value) = value else {
@@ -55,8 +74,9 @@ pub(super) fn rewrite(plan: &LogicalPlan) -> Result<Option<LogicalPlan>> {
         let (least, greatest) = (ident(named("least")), ident(named("greatest")));
         let mut count = when(least.clone().is_null(), lit(0i64));
         outputs.push(count.when(least.eq(greatest), lit(1i64)).otherwise(lit(2i64))?);
+        has_changed = true;
     }
-    if new_calls.len() == calls.len() {
+    if !has_changed {
         return Ok(None);
     }
     let aggregate_anew = Aggregate::try_new(Arc::clone(input), groups.to_vec(), new_calls)?;
@@ -109,15 +129,70 @@ fn counted_value(call: &Expr) -> Option<Expr> {
     }
 }
 
-/// Whether `condition` may come out differently if `count` is 2 where it should be more.
-fn tells_two_from_more(condition: &Expr, count: &Column) -> Result<bool> {
+/// What tells whether a count is more than 0.
+struct Any {
+    /// It is if this has a value that passes any `limit`. There is no call if every group has what is counted.
+    call: Option<Expr>,
+    limit: Option<(Operator, Expr)>,
+}
+
+impl Any {
+    /// `None` unless `call` counts all rows, those that have a time, or those in which a column passes a limit.
+    fn of(call: &Expr, input: &DFSchema, has_groups: bool) -> Option<Any> {
+        use Operator::{Gt, GtEq, Lt, LtEq};
+        let Expr::AggregateFunction(AggregateFunction { func, params }) = call.clone().unalias()
+        else {
+            return None;
+        };
+        let ([counted], false) = (&params.args[..], params.distinct) else { return None };
+        let (one, zero) = (lit(1i64), lit(0i64));
+        let greatest = |value: &Expr| Some(amend(max_udaf()).call(vec![value.clone()]));
+        let test = match (func.name(), counted, params.filter.as_deref()) {
+            ("count", _, None) if *counted == one => {
+                return Some(Any { call: greatest(&one).filter(|_| !has_groups), limit: None });
+            }
+            ("count", Expr::Column(_), None)
+                if matches!(counted.get_type(input).ok()?, DataType::Timestamp(..)) =>
+            {
+                return Some(Any { call: greatest(counted), limit: None });
+            }
+            ("count", _, Some(test)) if *counted == one => test,
+            (name, Expr::Case(Case { expr: None, when_then_expr, else_expr }), None)
+                if let [(test, then)] = &when_then_expr[..]
+                    && **then == one
+                    && match else_expr {
+                        None => name == "count",
+                        Some(other) => name == "sum" && has_groups && **other == zero,
+                    } =>
+            {
+                test
+            }
+            _ => return None,
+        };
+        let Expr::BinaryExpr(BinaryExpr { left, op: op @ (Lt | LtEq | Gt | GtEq), right }) = test
+        else {
+            return None;
+        };
+        let column = widened(left, input).unwrap_or(left).try_as_col();
+        let data_type = column.zip(right.as_literal()).and(left.get_type(input).ok())?;
+        let extreme = amend(if matches!(op, Lt | LtEq) { min_udaf() } else { max_udaf() });
+        (data_type.is_numeric() || matches!(data_type, DataType::Timestamp(..))).then(|| Any {
+            call: Some(extreme.call(vec![Expr::clone(left)])),
+            limit: Some((*op, Expr::clone(right))),
+        })
+    }
+}
+
+/// Whether `condition` may come out differently if `count` is only `most` where it should be more.
+fn tells_from_more(condition: &Expr, count: &Column, most: i64) -> Result<bool> {
     use Operator::{Eq, Gt, GtEq, Lt, LtEq, NotEq};
     let mut tells = false;
     condition.apply(|expr| {
         if let Expr::BinaryExpr(BinaryExpr { left, op, right }) = expr
             && left.try_as_col() == Some(count)
             && let Some(ScalarValue::Int64(Some(limit))) = right.as_literal()
-            && matches!((op, limit), (Eq | NotEq | LtEq | Gt, ..=1) | (Lt | GtEq, ..=2))
+            && (matches!(op, Eq | NotEq | LtEq | Gt) && *limit < most
+                || matches!(op, Lt | GtEq) && *limit <= most)
         {
             return Ok(TreeNodeRecursion::Jump);
         }

@@ -175,7 +175,7 @@ fn as_join(window: &Window, suits: Suits, is_narrowed: bool) -> Result<Option<Lo
 }
 
 /// The aggregate that `call` is in every row of a partition, if it is the same in all.
-fn as_aggregate(call: &WindowFunction) -> Option<Expr> {
+pub(super) fn as_aggregate(call: &WindowFunction) -> Option<Expr> {
     let WindowFunctionDefinition::AggregateUDF(function) = &call.fun else { return None };
     // These are made for frames: as plain aggregates they are spelt otherwise before they get here.
     if time_series::aggregates().any(|it| it.name() == function.name()) {

@@ -18,6 +18,7 @@ use super::keys::drops_unmatched;
 use super::known::{self, MOST_ROWS};
 use crate::catalog::PinnedTable;
 use crate::optimizer::Planning;
+use crate::optimizer::summaries::step_rows;
 use crate::summary::file_set;
 
 /// A table of more rows than this is worth sparing, and one of fewer is cheap to read.
@@ -111,7 +112,8 @@ fn small_side(join: &Join) -> Result<Option<usize>> {
     Ok(None)
 }
 
-/// An input of `join` that reads a large table, but far less than the other does.
+/// An input of `join` that reads a large table, but far less than the other does. If that has summaries, it is read at
+/// the same time, unless it takes longer than the wait for one more step would.
 async fn cheap_side(planning: &Planning, join: &Join) -> Result<Option<usize>> {
     if !is_large(&join.left)? || !is_large(&join.right)? {
         return Ok(None);
@@ -121,7 +123,10 @@ async fn cheap_side(planning: &Planning, join: &Join) -> Result<Option<usize>> {
     let side = usize::from(right < left);
     let can_narrow = drops_unmatched(join, side)
         && (!join.on.is_empty() || Inequality::among(join, side).next().is_some());
-    let is_worth_it = left.max(right) > (LEAST_SAVING * left.min(right)).max(LARGE_ROWS);
+    let is_summarised =
+        scans_in([&join.right, &join.left][side]).into_iter().any(file_set::is_read_by);
+    let least_rows = if is_summarised { step_rows(planning) } else { 0 }.max(LARGE_ROWS);
+    let is_worth_it = left.max(right) > (LEAST_SAVING * left.min(right)).max(least_rows);
     Ok((can_narrow && is_worth_it).then_some(side))
 }
 

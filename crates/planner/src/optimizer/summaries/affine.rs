@@ -15,6 +15,7 @@
 use std::ops::RangeInclusive;
 
 use apiary_dialect::workarounds::by_digits::as_plain_division;
+use apiary_exec::tree::Walk;
 use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DECIMAL128_MAX_SCALE, DataType};
 use datafusion::common::{DFSchema, Result, ScalarValue, TableReference};
 use datafusion::functions::expr_fn::coalesce;
@@ -115,10 +116,12 @@ impl<'a> Affine<'a> {
         }
         let at_null = self.with(self.expr, None, &mut Parts::default()).expect("it is affine");
         let nulls = rows - values.clone();
-        let terms = [
-            (at_zero, values, of_values),
-            (at_null.clone(), nulls.clone(), at_null * self.factor(nulls)),
-        ];
+        let mut terms = vec![(at_zero, values, of_values)];
+        // Arithmetic makes nothing of NULL.
+        let resolved = self.resolve(self.expr).expect("it is affine");
+        if resolved.exists(|it| Ok(matches!(it, Expr::Case(_))))? {
+            terms.push((at_null.clone(), nulls.clone(), at_null * self.factor(nulls)));
+        }
 
         let (mut count, mut total) = (lit(0i64), zero.clone());
         for (sample, times, added) in terms {

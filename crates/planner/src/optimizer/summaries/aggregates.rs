@@ -198,21 +198,53 @@ pub(super) fn variance(name: &str, [count, least, greatest, m2]: [Expr; 4]) -> R
     when(freedom.gt(lit(0i64)), result).end()
 }
 
-/// If `argument` is a column where some condition holds and otherwise NULL, those two. A filter
+/// Whether `value` is a column, or sums and products of columns and constants in doubles.
+fn cannot_fail(value: &Expr, input: &DFSchema) -> bool {
+    use Operator::{Minus, Multiply, Plus};
+    let value = readings::without_added_zero(value);
+    match readings::widened(value, input).unwrap_or(value) {
+        sum @ Expr::BinaryExpr(BinaryExpr { left, op: Plus | Minus | Multiply, right }) => {
+            let is_safe = |it: &Expr| it.as_literal().is_some() || cannot_fail(it, input);
+            sum.get_type(input).is_ok_and(|it| it == DataType::Float64)
+                && is_safe(left)
+                && is_safe(right)
+        }
+        other => other.try_as_col().is_some(),
+    }
+}
+
+/// If `argument` is a value where some condition holds and otherwise NULL, those two. A filter
 /// does not keep an argument from being evaluated, so it must be something that cannot fail.
 pub(super) fn as_filtered(argument: &Expr, input: &DFSchema) -> Option<(Expr, Expr)> {
-    let is_safe = |value: &Expr| {
-        let value = readings::without_added_zero(value);
-        readings::widened(value, input).unwrap_or(value).try_as_col().is_some()
-    };
+    let is_safe = |value: &Expr| cannot_fail(value, input);
     match argument {
         Expr::Cast(Cast { field, .. }) => {
             let (value, condition) = as_filtered(readings::widened(argument, input)?, input)?;
             Some((cast(value, field.data_type().clone()), condition))
         }
-        Expr::Case(Case { expr: None, when_then_expr, else_expr: None }) => {
-            let [(condition, value)] = &when_then_expr[..] else { return None };
-            is_safe(value).then(|| (Expr::clone(value), Expr::clone(condition)))
+        Expr::Case(Case { expr: subject, when_then_expr, else_expr: None }) => {
+            let [(test, value)] = &when_then_expr[..] else { return None };
+            let condition = match subject {
+                None => Expr::clone(test),
+                Some(it) if it.get_type(input).ok()?.is_floating() => return None,
+                Some(it) => Expr::clone(it).eq(Expr::clone(test)),
+            };
+            is_safe(value).then(|| (Expr::clone(value), condition))
+        }
+        Expr::Case(Case { expr: None, when_then_expr, else_expr: Some(value) }) => {
+            let [(condition, code)] = &when_then_expr[..] else { return None };
+            (code.as_literal()?.is_null() && is_safe(value)).then_some(())?;
+            let is_kept = match &**condition {
+                Expr::BinaryExpr(BinaryExpr { left, op, right })
+                    if left == value
+                        && right.as_literal().is_some_and(|it| !it.is_null())
+                        && let Some(op) = op.negate() =>
+                {
+                    Expr::BinaryExpr(BinaryExpr::new(left.clone(), op, right.clone()))
+                }
+                other => other.clone().is_not_true(),
+            };
+            Some((Expr::clone(value), is_kept))
         }
         Expr::ScalarFunction(call) if call.name() == "nullif" => {
             let [value, code] = &call.args[..] else { return None };
@@ -328,6 +360,12 @@ impl Merger<'_, '_> {
                 && high > low =>
             {
                 self.needs.whether_any(&resolve(test)?, true)?;
+            }
+            (name @ ("min" | "max"), [Expr::Cast(Cast { expr: test, field })], None)
+                if field.data_type().is_integer()
+                    && test.get_type(self.input)? == DataType::Boolean =>
+            {
+                self.needs.whether_any(&resolve(test)?, name == "max")?;
             }
             ("count", [counted], Some(test)) if params.distinct => {
                 let test = resolve(test)?;

@@ -28,6 +28,7 @@ use super::cover::{Cover, Coverer};
 use super::lineage::{Trace, column_of_table, mentions, table_column, with_input};
 use super::narrowing::{self, Searched, step_bytes};
 use super::needs::Needs;
+use super::partials::LEAST_ROWS as LEAST_ROWS_KEPT;
 use super::series_times::{SeriesTimes, series_among};
 use super::{Draft, Planner, Report, Rewritten, readings};
 use crate::optimizer::Planning;
@@ -159,7 +160,10 @@ impl<'a> Between<'a> {
         }
         let times = SeriesTimes::new(key, ranges);
         let bytes = report.bytes() + times.bytes(&planning.state, &self.trace)?;
-        Ok((bytes < 2 * most_bytes).then_some(times))
+        // Were they much of the table, a plain scan would be as quick, and its result could be kept.
+        let (_, rows) = times.rows(&planning.state, (&self.trace, self.needs.time_field()), "")?;
+        let are_few = rows.beat_a_swarm() || rows.read_rows() < LEAST_ROWS_KEPT;
+        Ok((bytes < 2 * most_bytes && are_few).then_some(times))
     }
 
     /// `plan`, which is the aggregate, over its cells and the rows at `times`.

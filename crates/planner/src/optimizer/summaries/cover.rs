@@ -44,6 +44,8 @@ const CELLS_PER_OBJECT: f64 = 10_000.0;
 const VALUES_PER_SERIES_COLUMN: f64 = 64.0;
 /// A series that has times of its own, as a search gives it, is taken to be in two pages of a summary.
 const CELLS_OF_A_TIMED_SERIES: f64 = 4_096.0;
+/// Under a limit, a histogram's pages have about this share of its entries beside those that pass.
+const SHARE_OF_A_ZONE: f64 = 0.25;
 
 const TOO_COARSE: &str = "it has no rollup fine enough";
 
@@ -464,12 +466,18 @@ impl<'a> Coverer<'a> {
         let objects = source.scan(rollup.part, &self.wanted_values);
         let cells: u64 = objects.iter().map(|it| it.rows).sum();
         let skipped = cells.saturating_sub(self.cells_fetched(source, *rollup) as u64);
+        let uses = &self.needs.uses;
         let Reads { files, hints, .. } = self.reads_of(form);
         hints.rows_skipped += skipped;
         if let Form::Histogram(reading) = form {
             let has_none = source.manifest.bands.get(reading).is_some_and(|it| !it.have_nan())
                 && (files.is_empty() || hints.without_nan.is_some());
             hints.without_nan = has_none.then(|| reading.clone());
+            if let Some((uses, bands)) = uses.get(reading).zip(source.manifest.bands.get(reading)) {
+                let spared = 1.0 - uses.share_within_limits(bands) - SHARE_OF_A_ZONE;
+                let spared = (cells - skipped) as f64 * spared.max(0.0);
+                hints.rows_skipped += if has_none { spared as u64 } else { 0 };
+            }
         }
         self.tally.skip(skipped);
         match offer.left_by {

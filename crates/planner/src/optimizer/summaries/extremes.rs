@@ -28,13 +28,13 @@ use datafusion::common::tree_node::{Transformed, TransformedResult};
 use datafusion::logical_expr::expr::{AggregateFunction, NullTreatment, WindowFunction};
 use datafusion::logical_expr::utils::{conjunction, split_conjunction};
 use datafusion::logical_expr::{
-    Aggregate, BinaryExpr, Expr, Filter, LogicalPlan, LogicalPlanBuilder, Operator, Sort, SortExpr,
-    Window, lit,
+    Aggregate, BinaryExpr, Expr, Filter, LogicalPlan, LogicalPlanBuilder, Operator, Projection,
+    Sort, SortExpr, Window, lit,
 };
 use futures::future::try_join_all;
 
 use super::join_back::JoinBack;
-use super::lineage::{Above, Trace, mentions, table_column, with_input};
+use super::lineage::{Above, Trace, inline_through, mentions, table_column, with_input};
 use super::narrowing::{self, MOST_SEARCHES, Searched, step_bytes};
 use super::needs::Needs;
 use super::ranking::Wanted;
@@ -180,9 +180,12 @@ impl<'a> Picker<'a> {
     fn of(plan: &'a LogicalPlan) -> Result<Option<Picker<'a>>> {
         let (above, wanted) = match plan {
             LogicalPlan::Sort(Sort { expr, fetch: Some(rows), .. }) => {
-                let order = expr.clone();
+                let (mut above, mut order) = (None, expr.clone());
+                if let Some((to_distinct, keys)) = order_below_distinct(plan, expr)? {
+                    (above, order) = (Some(to_distinct), keys);
+                }
                 (
-                    None,
+                    above,
                     Some(vec![Wanted {
                         groups: Vec::new(),
                         order,
@@ -269,7 +272,13 @@ impl<'a> Picker<'a> {
             |it: &Wanted| it.filter.is_none() && key(it).is_some_and(|it| needs.is_time(&it));
         let only_keys = self.wanted.iter().all(|it| it.only_key);
         if !only_keys && self.wanted.iter().all(is_by_reading) {
-            return Searched::of(planner, self.input());
+            let searched = Searched::of(planner, self.input())?;
+            return Ok(match (self.plan, self.operator) {
+                (LogicalPlan::Sort(_), LogicalPlan::Aggregate(distinct)) => {
+                    searched.and_then(|it| it.distinct_in(&distinct.group_expr))
+                }
+                _ => searched,
+            });
         }
         if !self.wanted.iter().all(|it| it.rows == 1 && is_by_time(it))
             || !trace.filters.iter().cloned().any(reads_a_reading)
@@ -332,6 +341,25 @@ impl<'a> Picker<'a> {
             None => Ok(operator),
         }
     }
+}
+
+/// The way from `sort` down to a `DISTINCT`, if it has one below it, and its `order` in terms of the input of that.
+fn order_below_distinct<'a>(
+    sort: &'a LogicalPlan,
+    order: &[SortExpr],
+) -> Result<Option<(Above<'a>, Vec<SortExpr>)>> {
+    let above = Above::of(sort, 0);
+    let LogicalPlan::Aggregate(Aggregate { input, group_expr, aggr_expr, .. }) = above.base else {
+        return Ok(None);
+    };
+    if !aggr_expr.is_empty() || matches!(group_expr[..], [Expr::GroupingSet(_)]) {
+        return Ok(None);
+    }
+    let keys = LogicalPlan::Projection(Projection::try_new(group_expr.clone(), input.clone())?);
+    let order =
+        order.iter().map(|it| Ok(it.with_expr(inline_through(&keys, above.inline(&it.expr)?)?)));
+    let order = order.collect::<Result<_>>()?;
+    Ok(Some((above, order)))
 }
 
 impl Wanted {

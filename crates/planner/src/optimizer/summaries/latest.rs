@@ -15,7 +15,7 @@ use datafusion::logical_expr::{
     SortExpr, ident,
 };
 
-use super::aggregates::{self, ignores_repeats};
+use super::aggregates::{self, as_filtered, ignores_repeats};
 use super::cover::{Cover, Coverer};
 use super::ends::{Ends, MOST_ROWS, Search};
 use super::lineage::{Above, Trace, table_column, with_input};
@@ -174,7 +174,8 @@ impl<'a> Case<'a> {
         // A filter that several aggregates share has become one column.
         let filter = params.filter.as_ref().map(|it| self.trace.resolve(it, schema)).transpose()?;
         let mut ranges = Vec::new();
-        for filter in filter.iter().flat_map(split_conjunction) {
+        let filters = filter.iter().flat_map(split_conjunction);
+        for filter in &Vec::from_iter(filters.flat_map(|it| plainly(it, &self.needs.schema))) {
             match filter {
                 Expr::IsNotNull(tested) if let Some(column) = table_column(tested) => {
                     not_null.insert(column.to_owned());
@@ -267,6 +268,7 @@ impl<'a> Case<'a> {
 
     fn latest_rows(&self, planner: &Planner) -> Result<Option<(LogicalPlanBuilder, Report)>> {
         let (Case { trace, ends, applied, .. }, mut needs) = (self, self.needs.clone());
+        let applied = Vec::from_iter(applied.iter().flat_map(|it| plainly(it, &needs.schema)));
         applied.iter().try_for_each(|filter| needs.steady(filter))?;
         if ends.first || ends.rows > 1 || needs.obstacle.is_some() {
             return Ok(None);
@@ -357,6 +359,20 @@ impl<'a> Case<'a> {
     fn columns(&self) -> impl Iterator<Item = Expr> {
         self.trace.scan.projected_schema.fields().iter().map(|field| ident(field.name()))
     }
+}
+
+/// Conditions that together come to `filter`. If that asks for a value of a float whose error codes have been made NULL,
+/// they compare the float itself.
+fn plainly(filter: &Expr, table: &DFSchema) -> Vec<Expr> {
+    if let Expr::IsNotNull(cleaned) = filter
+        && let Some((value, test)) = as_filtered(cleaned, table)
+        && let Some(column) = table_column(&value)
+        && let tests = split_conjunction(&test)
+        && tests.iter().any(|it| drops_nulls(it, column, table))
+    {
+        return tests.into_iter().cloned().collect();
+    }
+    vec![filter.clone()]
 }
 
 /// `plan` over latest rows, if its top operator needs no others.

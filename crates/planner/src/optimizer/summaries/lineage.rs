@@ -367,22 +367,7 @@ impl<'a> Above<'a> {
 
     /// An expression of the top operator, in terms of the base's columns.
     pub(super) fn inline(&self, expr: &Expr) -> Result<Expr> {
-        self.layers.iter().try_fold(expr.clone(), |expr, layer| {
-            let inlined = expr.transform_up(|expr| {
-                let index =
-                    expr.try_as_col().and_then(|it| layer.schema().maybe_index_of_column(it));
-                Ok(match (index, layer) {
-                    (None, _) => Transformed::no(expr),
-                    (Some(index), LogicalPlan::Projection(projection)) => {
-                        Transformed::yes(projection.expr[index].clone().unalias_nested().data)
-                    }
-                    (Some(index), alias) => {
-                        Transformed::yes(alias.inputs()[0].schema().qualified_field(index).into())
-                    }
-                })
-            });
-            inlined.data()
-        })
+        self.layers.iter().try_fold(expr.clone(), |expr, layer| inline_through(layer, expr))
     }
 
     /// The same operators on a base that has been rewritten, if it has.
@@ -393,6 +378,24 @@ impl<'a> Above<'a> {
             layers.try_fold(base, |below, it| it.with_new_exprs(it.expressions(), vec![below]))?;
         Ok(Some((with_input(self.top, self.input, input)?, report)))
     }
+}
+
+/// `expr`, which is over `layer`, in terms of the columns of its input. A window's result becomes its call.
+pub(super) fn inline_through(layer: &LogicalPlan, expr: Expr) -> Result<Expr> {
+    let inlined = expr.transform_up(|expr| {
+        let Some(index) = expr.try_as_col().and_then(|it| layer.schema().maybe_index_of_column(it))
+        else {
+            return Ok(Transformed::no(expr));
+        };
+        let input = layer.inputs()[0].schema();
+        let made = match (layer, index.checked_sub(input.fields().len())) {
+            (LogicalPlan::Projection(projection), _) => &projection.expr[index],
+            (LogicalPlan::Window(window), Some(call)) => &window.window_expr[call],
+            _ => return Ok(Transformed::yes(input.qualified_field(index).into())),
+        };
+        Ok(Transformed::yes(made.clone().unalias_nested().data))
+    });
+    inlined.data()
 }
 
 /// `plan` with another `input` as its input number `index`.

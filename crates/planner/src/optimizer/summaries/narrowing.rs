@@ -86,6 +86,8 @@ pub(super) struct Searched {
     pub(super) time_field: FieldRef,
     /// The times that all its plain bounds allow.
     pub(super) asked: Range<i64>,
+    /// Rows that are alike in these count as one. They include the time.
+    pub(super) distinct: Option<Vec<Expr>>,
 }
 
 /// How finely a step tells the rows apart.
@@ -131,7 +133,13 @@ impl Searched {
             })?;
         }
         let time_field = FieldRef::clone(needs.time_field());
-        Ok(Some(Searched { plan: unbounded, trace, time_field, asked }))
+        Ok(Some(Searched { plan: unbounded, trace, time_field, asked, distinct: None }))
+    }
+
+    /// The same under a `DISTINCT` of these `keys`, if rows in different buckets stay different.
+    pub(super) fn distinct_in(self, keys: &[Expr]) -> Option<Searched> {
+        let distinct = keys.iter().any(|it| self.is_time(it)).then(|| keys.to_vec());
+        distinct.is_some().then_some(Searched { distinct, ..self })
     }
 
     /// The table's time, among the columns of its [rows](Searched::rows).
@@ -197,7 +205,10 @@ impl Searched {
     fn series(&self) -> Vec<String> {
         let all = self.trace.table.snapshot.definition().options.series.iter();
         let all = Vec::from_iter(all.map(|it| column_of_table(it)));
-        series_among(&self.trace, &all).into_iter().map(|(name, _)| name).collect()
+        let tells_apart = |name: &String| {
+            self.distinct.as_ref().is_none_or(|keys| keys.iter().any(|it| self.is_column(it, name)))
+        };
+        series_among(&self.trace, &all).into_iter().map(|it| it.0).filter(tells_apart).collect()
     }
 
     /// The last of those that is among some `groups`, which are over the plan.
@@ -349,6 +360,11 @@ impl Searched {
 pub(super) fn step_bytes(planning: &Planning) -> u64 {
     let cells = planning.state.config().get_extension::<SearchAbove>().unwrap_or_default();
     STEP_BYTES.min(cells.0.saturating_mul(ROW_BYTES))
+}
+
+/// The same in rows or cells.
+pub(crate) fn step_rows(planning: &Planning) -> u64 {
+    step_bytes(planning) / ROW_BYTES
 }
 
 fn key_name(column: &str) -> String {

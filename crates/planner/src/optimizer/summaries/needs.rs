@@ -135,6 +135,10 @@ impl<'a> Needs<'a> {
     /// Like [`Needs::steady`], for a `condition` without which a row counts for nothing.
     pub(super) fn required(&mut self, condition: &Expr) -> Result<()> {
         let Some((column, limit, other)) = readings::limit(condition, &self.schema) else {
+            if let Some((column, cuts)) = readings::outward(condition, &self.schema) {
+                let uses = self.uses_of(column);
+                uses.outward.push(uses.cuts.len()..uses.cuts.len() + cuts);
+            }
             return self.steady(condition);
         };
         let uses = self.uses_of(column);
@@ -430,7 +434,8 @@ impl<'a> Needs<'a> {
                 | "to_timestamp_micros",
                 0,
             ) => {}
-            (snap::NAME | "in_days" | "nearest_whole", 0) => {}
+            (snap::NAME | "in_days" | "nearest_whole" | "epoch_ms" | "width_bucket", 0) => {}
+            ("date_diff", 1 | 2) => {}
             ("date_part", 1) if matches!(self.type_of(argument)?, DataType::Duration(_)) => {
                 let part = function.args[0].as_literal()?.try_as_str()??.to_lowercase();
                 matches!(part.trim_matches('\''), "epoch" | "day").then_some(())?;

@@ -11,6 +11,7 @@ use apiary_dialect::functions::aggregate::amend;
 use apiary_dialect::session;
 use apiary_exec::scan::Stretches;
 use apiary_table::Bound;
+use arrow::datatypes::DataType;
 use datafusion::common::Result;
 use datafusion::functions_aggregate::expr_fn::count;
 use datafusion::functions_aggregate::min_max::{max_udaf, min_udaf};
@@ -87,13 +88,29 @@ impl Wanted {
                 return searched.run(planning, best.1, (best.0, 1)).await;
             }
         }
-        let ranking = |step| draft(self.best_buckets(planning, searched, step)?);
-        let found = self.best_files(planning, searched)?.map(SeriesTimes::from);
+        let (files, reached) = self.best_files(planning, searched)?.unwrap_or_default();
+        let ranking = |step: Step| {
+            let Some(reached) = reached.clone() else {
+                return draft(self.best_buckets(planning, searched, step)?);
+            };
+            // Few cells are then left to be merged and ranked, and no NULL.
+            let mut order = self.order.clone();
+            order[0].nulls_first = false;
+            let rows = LogicalPlanBuilder::from(step.rows).filter(reached)?.build()?;
+            let wanted = Wanted { order, ..self.clone() };
+            draft(wanted.best_buckets(planning, searched, Step { rows, ..step })?)
+        };
+        let found = files.map(SeriesTimes::from);
         searched.buckets(planning, (ranking, &self.groups), found, most_rows, bytes_at).await
     }
 
-    /// The times of the files that may have these rows, if every row with a value is in the running for the same places.
-    fn best_files(&self, planning: &Planning, searched: &Searched) -> Result<Option<Stretches>> {
+    /// If every row with a value is in the running for the same places: the times of the files that may have these
+    /// rows, if they are few, and a limit that these rows all reach.
+    fn best_files(
+        &self,
+        planning: &Planning,
+        searched: &Searched,
+    ) -> Result<Option<(Option<Stretches>, Option<Expr>)>> {
         let (Searched { trace, asked, time_field, .. }, first) = (searched, &self.order[0]);
         let key = searched.resolve(&first.expr)?;
         let reading = without_added_zero(&key);
@@ -108,6 +125,7 @@ impl Wanted {
         if !self.groups.is_empty()
             || self.filter.is_some()
             || trace.is_joined
+            || searched.distinct.is_some()
             || !trace.filters.iter().all(is_plain)
             || first.nulls_first && !trace.filters.iter().any(drops_nulls)
         {
@@ -137,7 +155,16 @@ impl Wanted {
             best.iter().filter(|(best, _)| best.is_none_or(|it| order(&it, &last).is_le()));
         let spans = others.map(|(_, file)| file.span.clone()).collect::<Option<Stretches>>();
         let all = trace.summarised_times(&planning.state)?.within(asked);
-        Ok(spans.map(|it| it.within(asked)).filter(|it| it.micros() < all.micros() / SAVING))
+        let spans =
+            spans.map(|it| it.within(asked)).filter(|it| it.micros() < all.micros() / SAVING);
+        let reaches = if first.asc { Expr::lt_eq } else { Expr::gt_eq };
+        let reached = match (last, schema.field(column).data_type()) {
+            (Bound::Float(last), DataType::Float64) => {
+                Some(reaches(without_added_zero(&first.expr).clone(), lit(*last)))
+            }
+            _ => None,
+        };
+        Ok(Some((spans, reached)))
     }
 
     /// Its groups under their [names](group_name), and after them any `key`.

@@ -14,7 +14,7 @@
 //! tells that wherever the limit lies, even in a cell that mixes bands.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 
 use apiary_table::Snapshot;
 use arrow::array::{AsArray, RecordBatch, StringArray};
@@ -23,12 +23,13 @@ use arrow::datatypes::DataType;
 use datafusion::common::{DFSchema, Result, ScalarValue};
 use datafusion::execution::SessionState;
 use datafusion::logical_expr::expr::InList;
-use datafusion::logical_expr::utils::conjunction;
+use datafusion::logical_expr::utils::{conjunction, split_binary, split_conjunction};
 use datafusion::logical_expr::{BinaryExpr, Cast, Expr, ExprSchemable, Operator, lit};
 
 use super::cells::Form;
 use super::lineage::{TABLE, mentions, table_column};
 use super::needs::Needs;
+use super::series_keys::of_series;
 use crate::summary::bands::{Band, Bands};
 use crate::summary::extreme_time::ExtremeTime;
 use crate::summary::state::State;
@@ -44,6 +45,8 @@ pub(super) struct Uses {
     pub(super) is_exact: bool,
     /// Otherwise, all that it compares them with, but for `limits`.
     pub(super) cuts: Vec<Cut>,
+    /// The places among those of the cuts of each [`outward`] condition that every row must meet.
+    pub(super) outward: Vec<Range<usize>>,
     /// Conditions that only values on one side of some limit meet. Every row must meet them, or else all that
     /// count for an aggregate which ignores repeats.
     pub(super) limits: Vec<Limit>,
@@ -61,6 +64,23 @@ impl Uses {
     /// Whether nothing but its `limits` can tell apart two values that are in one of `bands`.
     pub(super) fn is_decided_by(&self, bands: &Bands) -> bool {
         !self.is_exact && self.cuts.iter().all(|cut| !cut.divides(bands))
+    }
+
+    /// About what share of the values in the usual one of `bands` its constant limits let every row have.
+    pub(super) fn share_within_limits(&self, bands: &Bands) -> f64 {
+        let Some(Band(least, greatest)) = bands.all().first().filter(|_| self.is_limited) else {
+            return 1.0;
+        };
+        let (mut from, mut to) = (least.value(), greatest.value());
+        for Limit { is_upper, cut } in &self.limits {
+            match *cut {
+                Some(Cut::JustBelow(at) | Cut::JustAbove(at)) if *is_upper => to = to.min(at),
+                Some(Cut::JustBelow(at) | Cut::JustAbove(at)) => from = from.max(at),
+                None => {}
+            }
+        }
+        let share = (to - from) / (greatest.value() - least.value());
+        if share.is_nan() { 1.0 } else { share.clamp(0.0, 1.0) }
     }
 
     fn may_cancel_within(&self, bands: Option<&Bands>) -> bool {
@@ -143,7 +163,7 @@ pub(super) fn without_added_zero(expr: &Expr) -> &Expr {
 }
 
 /// The number that `expr` casts, if that is to a double or a wider integer. Neither can fail.
-pub(super) fn widened<'e>(expr: &'e Expr, schema: &DFSchema) -> Option<&'e Expr> {
+pub(crate) fn widened<'e>(expr: &'e Expr, schema: &DFSchema) -> Option<&'e Expr> {
     let Expr::Cast(Cast { expr: inner, field }) = expr else { return None };
     match (inner.get_type(schema).ok()?, field.data_type()) {
         (from, DataType::Float64) if from.is_numeric() => Some(inner),
@@ -203,6 +223,28 @@ pub(super) fn limit<'e>(
         let cut = Cut::all_of(op, other).map(|cuts| cuts[0]);
         Some((column, Limit { is_upper: matches!(op, Lt | LtEq), cut }, &**other))
     })
+}
+
+/// The column and its number of cuts, if in any one cell the values that fail `condition` all lie between those that pass.
+/// That is so of `x NOT BETWEEN 3 AND 8`, of `x <> 0`, and of a limit for each of several series.
+pub(super) fn outward<'e>(condition: &'e Expr, table: &DFSchema) -> Option<(&'e str, usize)> {
+    let is_outward = |test: &Expr| match test {
+        Expr::BinaryExpr(it) if it.op == Operator::NotEq => true,
+        _ => limit(test, table).is_some() || matches!(test, Expr::IsNull(_)),
+    };
+    let alternatives = split_binary(condition, Operator::Or);
+    let tests = alternatives.iter().flat_map(|it| split_conjunction(it));
+    let (column, _) = tests.filter(|it| is_outward(it)).find_map(|it| comparison(it, table))?;
+    let mut cuts = 0;
+    for alternative in alternatives {
+        let tests = split_conjunction(alternative).into_iter().filter(|it| mentions(it, column));
+        cuts += match Vec::from_iter(tests)[..] {
+            [] => 0,
+            [test] if is_outward(test) => comparison(test, table)?.1.len(),
+            _ => return None,
+        };
+    }
+    Some((column, cuts))
 }
 
 /// Chooses among the summaries of a file or a pack, for a query with these `needs` and `states`.
@@ -296,8 +338,8 @@ impl Chooser<'_> {
     /// Whether the query's filters drop every row of the `omitted` series.
     fn wants_none_of(&self, omitted: &Omitted) -> bool {
         let drops = |dimension: &String, values: &BTreeSet<String>| -> Result<bool> {
-            let is_of_it = |it: &&Expr| it.column_refs().iter().all(|it| it.name == *dimension);
-            let Some(test) = conjunction(self.filters.iter().filter(is_of_it).cloned()) else {
+            let of_it = |it: &Expr| of_series(it, std::slice::from_ref(dimension));
+            let Some(test) = conjunction(self.filters.iter().filter_map(of_it)) else {
                 return Ok(false);
             };
             let field = self.needs.schema.field_with_unqualified_name(dimension)?;
@@ -310,8 +352,8 @@ impl Chooser<'_> {
         omitted.0.iter().all(|(dimension, values)| drops(dimension, values).unwrap_or(false))
     }
 
-    /// Whether the query divides the values of `column` in no more than one place, but for the gaps
-    /// between its `bands`. A histogram keeps the first and last times only for such questions.
+    /// Whether the query divides the values of `column` in no more than one place, or by one [`outward`] condition,
+    /// but for the gaps between its `bands`. A histogram keeps the first and last times only for such questions.
     fn is_one_sided(&self, column: &str, bands: Option<&Bands>) -> bool {
         let Some(uses) = self.needs.uses.get(column).filter(|it| !it.is_exact) else {
             return false;
@@ -321,7 +363,12 @@ impl Chooser<'_> {
         // Any number of limits on one side come to one.
         let mut sides = uses.limits.iter().filter(|it| may_divide(it.cut, bands));
         let side = sides.clone().next().map(|it| it.is_upper);
+        let has_all = |places: &Range<usize>| {
+            let cuts = uses.cuts.get(places.clone()).unwrap_or_default();
+            cuts.iter().filter(|&&cut| may_divide(Some(cut), bands)).count() == open.len()
+        };
         sides.clone().count() == open.len() && sides.all(|it| Some(it.is_upper) == side)
+            || uses.outward.iter().any(has_all)
             || open.iter().all(|cut| cut.is_some() && *cut == open[0])
     }
 

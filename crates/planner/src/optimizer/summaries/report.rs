@@ -89,6 +89,11 @@ impl Report {
         self.read_rows().saturating_sub(raw)
     }
 
+    /// The rows of the files that are read whole and raw.
+    pub(super) fn unsummarised_rows(&self) -> u64 {
+        self.0.iter().map(|it| it.raw_files.1).sum()
+    }
+
     /// About how many of those cells are in pages that will be fetched.
     pub(super) fn fetched_cells(&self) -> u64 {
         self.cells().saturating_sub(self.0.iter().map(|it| it.skipped_cells).sum())

@@ -120,7 +120,7 @@ fn is_plain(condition: &Expr) -> bool {
 }
 
 /// A condition on the `series` alone that is true wherever `condition` is.
-fn of_series(condition: &Expr, series: &[String]) -> Option<Expr> {
+pub(super) fn of_series(condition: &Expr, series: &[String]) -> Option<Expr> {
     let columns = condition.column_refs();
     if !columns.is_empty() && columns.iter().all(|it| series.contains(&it.name)) {
         return Some(condition.clone());

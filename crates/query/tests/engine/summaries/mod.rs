@@ -14,6 +14,7 @@ mod limits;
 mod many_files;
 mod many_series;
 mod mixed;
+mod narrow_limits;
 mod new_tags;
 mod offsets;
 mod old_tables;
@@ -32,6 +33,7 @@ mod ties;
 mod time_series;
 mod values;
 mod views;
+mod window_forms;
 mod zones;
 
 use std::sync::Arc;

@@ -42,6 +42,11 @@ async fn an_offset_uses_rollups_exactly_where_it_is_clear_of_the_readings() {
         ),
         ("sum(bias - moisture / 4), sum((moisture - 3) * cm)", true),
         ("avg(moisture * 1.8 + 32), avg(moisture + cm), sum(moisture + field)", true),
+        (
+            "sum(CASE cm WHEN 10 THEN moisture * bias END), max(CASE cm WHEN 30 THEN depth END)",
+            true,
+        ),
+        ("sum(CASE WHEN cm = 10 THEN moisture + bias ELSE 2 END)", true),
         ("sum(moisture + 25)", true),
         ("sum(moisture - 25)", false),
         ("sum(25 - moisture)", false),
@@ -64,6 +69,13 @@ async fn an_offset_uses_rollups_exactly_where_it_is_clear_of_the_readings() {
                 |line: &str| line.contains("rollup by") && !line.contains("histogram");
             assert_eq!(plan.lines().any(is_of_states), uses_rollups, "{sql}\n{plan}");
         }
+    }
+    for pivot in ["WHEN cm = 10 THEN moisture + bias", "cm WHEN 10 THEN moisture"] {
+        let sql = format!(
+            "EXPLAIN SELECT avg(CASE {pivot} END) FROM readings JOIN probes USING (sensor)"
+        );
+        let plan = format!("{:?}", node.ask(&sql).await.unwrap());
+        assert!(plan.contains("FILTER (WHERE") && !plan.contains("rows{}"), "{plan}");
     }
     let at_its_target = "SELECT sensor FROM readings JOIN probes USING (sensor)
         GROUP BY 1 HAVING sum(moisture - target) = 0";

@@ -224,3 +224,39 @@ async fn the_first_row_beyond_a_limit_comes_from_the_histograms_of_the_buckets_t
     let expected = [shapes[0], shapes[3]];
     assert!(expected.iter().all(|it| from_histograms.contains(it)), "{from_histograms:#?}");
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_last_few_rows_of_a_fields_sensors_are_found_without_rollups_though_some_are_silent() {
+    let farm = farm().await;
+    let last = |rows: u32, condition: &str| {
+        format!(
+            "SELECT sensor, ts, volts FROM readings WHERE field = 3 AND ts > '2026-10-24T01:06:07' AND {condition}
+             QUALIFY row_number() OVER (PARTITION BY sensor ORDER BY ts DESC) <= {rows} ORDER BY 1, 2"
+        )
+    };
+    let summaries = |keys: BTreeSet<String>| {
+        BTreeSet::from_iter(
+            keys.into_iter().filter(|it| !it.starts_with("tables/") && !it.ends_with(".series")),
+        )
+    };
+    let of_latest_rows = summaries(fetched(&farm, &last(1, "true")).await.0);
+    assert_eq!(summaries(fetched(&farm, &last(3, "true")).await.0), of_latest_rows);
+
+    // One falls silent, one comes back for a moment, and one has only two rows.
+    for change in [
+        "DELETE FROM readings WHERE sensor = 's11' AND ts > '2026-10-24T19:20'",
+        "INSERT INTO readings VALUES ('2026-10-24T20:30', 3, 's11', 1, 1, NULL)",
+        "INSERT INTO readings VALUES ('2026-10-24T02:00', 3, NULL, 1, 1, 1), ('2026-10-24T19:59:59', 3, NULL, 1, 2, NULL)",
+    ] {
+        farm.must(change).await;
+        for sql in [
+            last(3, "true"),
+            last(2, "odd IS NOT NULL"),
+            last(1, "odd IS NOT NULL"),
+            last(500, "true"),
+        ] {
+            let right = answer(&farm, &sql, true).await.expect(&sql);
+            assert_eq!(answer(&farm, &sql, false).await.expect(&sql), right, "{sql}");
+        }
+    }
+}

@@ -153,7 +153,9 @@ impl Search {
 
     /// Where the wanted rows are, if that can be told cheaply.
     pub(super) async fn run(&self, planning: &Planning, packs: &Indexes) -> Result<Option<Found>> {
-        let times = if !self.keys.is_empty() {
+        let times = if let Some(times) = self.near_each_last_row(planning, packs).await? {
+            Some(times.into())
+        } else if !self.keys.is_empty() {
             futures::try_join!(self.by_rollups(planning, packs), self.nearest(planning))?.0
         } else if let Some(times) = self.nearest(planning).await? {
             Some(times.into())
@@ -390,7 +392,7 @@ fn key_name(index: usize) -> String {
 }
 
 /// The rows of `plan`, if summaries spare it most of the work.
-async fn from_rollups(
+pub(super) async fn from_rollups(
     planning: &Planning,
     packs: &Indexes,
     plan: LogicalPlanBuilder,

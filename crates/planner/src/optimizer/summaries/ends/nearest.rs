@@ -6,29 +6,80 @@
 //!
 //! Unless the sensor has fallen silent, those rows are in the table's last few minutes. So those minutes are
 //! read without asking any summary. If there is only one group and it has enough rows there, that is the end
-//! of the search. Otherwise the pages are in the cache by the time that the rollups have named them.
+//! of the search. If there are several, latest rows say meanwhile which groups there are, and any that has fallen
+//! silent is looked for before its own last row. Otherwise the pages are in the cache by the time that the rollups have named them.
 
 use std::ops::Range;
 
 use apiary_dialect::session;
 use apiary_exec::scan::Stretches;
-use datafusion::common::Result;
+use arrow::array::AsArray;
+use arrow::datatypes::TimestampMicrosecondType;
+use datafusion::common::{Result, ScalarValue};
 use datafusion::execution::SessionState;
-use datafusion::logical_expr::Expr;
+use datafusion::logical_expr::{Expr, ident};
 
-use super::{SLACK, Search};
+use super::{LAST, MOST_GROUPS, SLACK, Search, from_rollups, key_name};
 use crate::optimizer::Planning;
-use crate::optimizer::summaries::lineage::{TABLE, column_of_table};
+use crate::optimizer::summaries::lineage::{TABLE, column_of_table, table_column};
 use crate::summary::Summarised;
+use crate::summary::packs::Indexes;
 
 /// How far apart the rows of a series are is judged by so many files.
 const FILES_SAMPLED: usize = 8;
 const MOST_ROWS_READ: usize = 1 << 16;
+/// Each group that has fallen silent adds a stretch, which is read of all the named series.
+const MOST_SILENT: usize = 4;
 
 impl Search {
+    /// Stretches that have the last few rows of every group, if they are as close together as those of most series.
+    pub(super) async fn near_each_last_row(
+        &self,
+        planning: &Planning,
+        packs: &Indexes,
+    ) -> Result<Option<Stretches>> {
+        let is_series = |key: &Expr| table_column(key).is_some_and(|it| self.trace.is_series(it));
+        if self.ends.first
+            || self.ends.rows == 1 && self.counted.is_none()
+            || self.keys.is_empty()
+            || !self.keys.iter().all(is_series)
+        {
+            return Ok(None);
+        }
+        let Some((stretch, micros)) = self.nearest_stretch(&planning.state)? else {
+            return Ok(None);
+        };
+        let columns = (0..self.keys.len()).map(key_name).chain([LAST.to_owned()]).map(ident);
+        let groups = self.grouped(self.table()?, [], [])?.project(columns)?;
+        let mut times = Stretches::from(stretch);
+        let first_times = times.clone().into();
+        let (groups, mut counted) = futures::try_join!(
+            from_rollups(planning, packs, groups, MOST_GROUPS / 8),
+            self.count(planning, &first_times)
+        )?;
+        let Some(groups) = groups else { return Ok(None) };
+        let mut short = Vec::new();
+        for (row, last) in
+            groups[LAST].as_primitive::<TimestampMicrosecondType>().iter().enumerate()
+        {
+            let key = groups.columns()[..self.keys.len()].iter();
+            let key = key.map(|it| ScalarValue::try_from_array(it, row)).collect::<Result<_>>()?;
+            short.extend(last.map(|last| (key, last.saturating_add(1))));
+        }
+        let wanted = i64::from(self.ends.rows);
+        short.retain(|group| counted.get(group).is_none_or(|&rows| rows < wanted));
+        if (1..=MOST_SILENT).contains(&short.len()) {
+            let guesses = short.iter().map(|(_, end)| end.saturating_sub(micros)..*end);
+            times = guesses.chain(times.ranges().iter().cloned()).collect();
+            counted = self.count(planning, &times.clone().into()).await?;
+            short.retain(|group| counted.get(group).is_none_or(|&rows| rows < wanted));
+        }
+        Ok(short.is_empty().then_some(times))
+    }
+
     /// The stretch at the wanted end of the table, if as many rows in it pass as are wanted of one group.
     pub(super) async fn nearest(&self, planning: &Planning) -> Result<Option<Stretches>> {
-        let Some(stretch) = self.nearest_stretch(&planning.state)? else { return Ok(None) };
+        let Some((stretch, _)) = self.nearest_stretch(&planning.state)? else { return Ok(None) };
         let (rows, _) = self.rows_at(&planning.state, &Stretches::from(stretch.clone()).into())?;
         let known = self.counted.clone().map(Expr::from).into_iter();
         let known = known.chain([column_of_table(self.time.name())]).map(Expr::is_not_null);
@@ -40,8 +91,8 @@ impl Search {
         Ok(rows.filter(|it| it.num_rows() >= self.ends.rows as usize).map(|_| stretch.into()))
     }
 
-    /// A stretch that is open towards the wanted end, and in which an average series has rows to spare.
-    fn nearest_stretch(&self, session: &SessionState) -> Result<Option<Range<i64>>> {
+    /// A stretch that is open towards the wanted end, and in which an average series has rows to spare; and how long that takes.
+    fn nearest_stretch(&self, session: &SessionState) -> Result<Option<(Range<i64>, i64)>> {
         if !self.trace.names_series(session)? || self.ends.first == self.ends.last {
             return Ok(None);
         }
@@ -63,9 +114,10 @@ impl Search {
         let Some(gap_micros) = gaps.reduce(f64::min) else { return Ok(None) };
         let (span, micros) =
             (files[0].0, (SLACK * f64::from(self.ends.rows + 1) * gap_micros) as i64);
-        Ok(Some(match self.ends.first {
+        let stretch = match self.ends.first {
             true => i64::MIN..span.start.max(self.asked.start).saturating_add(micros),
             false => span.end.min(self.asked.end).saturating_sub(micros)..i64::MAX,
-        }))
+        };
+        Ok(Some((stretch, micros)))
     }
 }

@@ -33,7 +33,7 @@ use crate::summary::file_set::scan_of;
 use crate::summary::{Granularity, Summarised};
 
 /// Fewer rows than this, of the series that a query names, are read sooner than a partial result is looked for, or written.
-const LEAST_ROWS: u64 = 1_000_000;
+pub(crate) const LEAST_ROWS: u64 = 1_000_000;
 /// A file that spans more periods has a stray date in it.
 const MOST_PERIODS_OF_A_FILE: u64 = 2_048;
 /// A query that reads more partial results than this keeps them as one.

@@ -46,6 +46,7 @@ use datafusion::logical_expr::LogicalPlan;
 use futures::future::try_join_all;
 
 use self::aggregate::Candidate;
+pub(super) use self::choice::LEAST_ROWS;
 pub use self::states::underlying;
 use apiary_dialect::session;
 
