@@ -368,3 +368,23 @@ async fn pieces_and_shares_have_each_row_once_even_if_only_some_nodes_have_the_c
         node.bucket.delete(&[copies(&node).await.remove(0).0]).await.unwrap();
     }
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_short_while_of_many_series_is_not_read_from_the_copy_if_the_file_is_in_their_order() {
+    let node = Node::start(&store());
+    let options = "WITH (time_column = 'ts', series = 'field')";
+    node.must(&format!("CREATE TABLE readings ({COLUMNS}) {options}")).await;
+    let rows = readings(0, "00:00:00", FILE_ROWS).replace("s % 12 END", "s END");
+    node.must(&format!("INSERT INTO readings {rows}")).await;
+    compact(&node).await;
+    for (fields, until, reads_the_copy) in
+        [(40, "00:15", false), (40, "01:15", true), (12, "00:15", true)]
+    {
+        let fields = Vec::from_iter((20..20 + fields).map(|it: u32| it.to_string())).join(", ");
+        let sql = format!(
+            "EXPLAIN SELECT ts, volts FROM readings WHERE field IN ({fields}) AND ts < '2026-03-01T{until}'"
+        );
+        let plan = format!("{:?}", node.ask(&sql).await.unwrap());
+        assert_eq!(plan.contains("series_copies=1"), reads_the_copy, "{plan}");
+    }
+}

@@ -23,6 +23,8 @@ const MOST_FETCHED_ROWS: u64 = 8_000_000;
 const FEW_VALUES: usize = 8;
 /// With slices this short, that holds for only one value. The copy has those of two in half the requests, and fewer bytes.
 const SHORT_SLICE_MICROS: i64 = 60_000_000;
+/// So large a share of the values of the first series column fills whole pages of Parquet, which then skips as much as a copy.
+const LEAST_SKIPPED_ALIKE: f64 = 1.0 / 8.0;
 
 /// Opening a file costs about as much more than opening its copy as reading so many rows does.
 const ROWS_OF_A_TAIL: u64 = 32 << 10;
@@ -131,6 +133,7 @@ impl Selection {
         let first_named = table.options.series.first().and_then(|it| named.hashes(it));
         let are_together =
             !self.is_for_tasks && first_named.is_some_and(|it| it.len() <= FEW_VALUES);
+        let is_plain = !self.is_for_tasks && self.series_order.is_none() && self.shares.is_empty();
         let (mut wanted_rows, mut copied_rows) = (0, 0.0);
         let saving = |((number, copy), rows_in_time): (&(usize, &SeriesCopy), u64)| {
             let fraction = named.fraction_of(copy) * self.share_of(&copy.column).fraction();
@@ -138,9 +141,14 @@ impl Selection {
             copied_rows += files[*number].rows as f64 * fraction;
             let has_short_slices =
                 files[*number].entry.slice_micros.is_some_and(|it| it <= SHORT_SLICE_MICROS);
+            let is_of_first = table.options.series.first() == Some(&copy.column);
+            let skips_alike = is_of_first && is_plain && fraction >= LEAST_SKIPPED_ALIKE;
             let are_scattered = has_short_slices && first_named.is_some_and(|it| it.len() > 1);
             match are_together && fraction == 1.0 && !are_scattered {
                 true => -1.0,
+                false if skips_alike => {
+                    (rows_in_time as f64 * SAVING - files[*number].rows as f64) * fraction
+                }
                 false => rows_in_time as f64 * SAVING - files[*number].rows as f64 * fraction,
             }
         };
