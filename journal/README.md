@@ -83,7 +83,7 @@ Many figures were taken on a busy machine, and say so. See [where the time goes 
 - [Scheduling without a scheduler](scheduling-without-a-scheduler.md)
 - [Stragglers, zombies and poison](stragglers-zombies-and-poison.md)
 - [Racing late tasks, easing slow boards, and addressing work to disks](racing-late-tasks.md)
-- [Taking scans off their cliffs](scans-off-their-cliffs.md)
+- [Taking scans off their cliffs](scans-off-their-cliffs.md), and [overlapping copies, relayed values and more cliffs](overlapping-copies-and-more-cliffs.md)
 - [Any number of deaths](any-number-of-deaths.md)
 - [Rolling upgrades: a job belongs to one build](rolling-upgrades.md)
 - [Keeping tasks with their data, and resting slow nodes](keeping-tasks-at-home.md)

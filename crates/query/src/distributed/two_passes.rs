@@ -22,7 +22,7 @@ pub(super) fn rewrite(
     if let Some(islands) = island_keys::rewrite(state, query, &sizes.repeating)? {
         return Ok(Some(islands));
     }
-    let mut rewritten = neighbours_last::rewrite(query)?;
+    let mut rewritten = neighbours_last::rewrite(state, query)?;
     let rewrites: [&dyn Fn(&SessionState, &LogicalPlan) -> _; _] = [
         &window_totals::rewrite_for_tasks,
         &running_totals::rewrite,

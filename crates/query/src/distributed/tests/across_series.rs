@@ -493,6 +493,26 @@ async fn the_value_that_is_carried_over_midnight_is_that_of_the_last_row_among_t
     }
 }
 
+/// Whatever the order of rows that tie, a window's `lag` and `lead` see the one in which it has counted them.
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn neighbours_and_a_count_of_rows_so_far_have_rows_that_tie_in_one_order() {
+    let mut rig = rig_of(files()).await;
+    for way in ["ASC", "DESC"] {
+        let w = format!("OVER (PARTITION BY sensor ORDER BY ts {way}");
+        let so_far = format!("{w} ROWS UNBOUNDED PRECEDING)");
+        for number in [format!("row_number() {w})"), format!("count(*) {so_far}")] {
+            // The numbers of all rows but the first, each times the `id` before it, and the other way round.
+            let sql = format!(
+                "SELECT count(before), sum((n - 1) * before) - sum(n * id) FILTER (WHERE after IS NOT NULL) FROM
+                   (SELECT id, {number} AS n, lag(id) {w}) AS before, lead(id) {w}) AS after FROM t WHERE sensor < 100)"
+            );
+            let sizes = [Sizes { approach: TWO_PASSES, ..sizes(0) }];
+            let text = &plans_that_agree(&mut rig, &sql, &sizes).await[0];
+            assert!(text.contains("__running_") && !text.contains("Some series to"), "{text}");
+        }
+    }
+}
+
 /// Whatever the order of rows that tie, the steps so far add up to the difference from the first row.
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
 async fn both_passes_have_rows_that_tie_in_one_order() {

@@ -74,7 +74,10 @@ async fn quartiles_upload_little_in_two_passes_and_less_in_three() {
         bytes
     });
     let bytes = Vec::from_iter(uploaded_and_left);
-    assert!(matches!(bytes[..], [[(1..), 0], [uploaded, left]] if 4 * uploaded < left), "{bytes:?}");
+    assert!(
+        matches!(bytes[..], [[(1..), 0], [uploaded, left]] if 4 * uploaded < left),
+        "{bytes:?}"
+    );
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
