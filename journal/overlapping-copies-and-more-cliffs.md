@@ -69,3 +69,10 @@ On the farm's own table the unchanged build estimated 66 to 218 s for 60 days of
 | a `lag` by field, 90 days | 139 | A field's rows are on many cards. |
 | a ranking by an unrounded reading; `ntile` by time; filling gaps from both sides; an as-of join on a shifted time | 367 to 545 | They download whole series, and most then sort them. |
 | a `WITH` of a moving average that is named twice, 90 days | 508 | Its readers must see the same last digits, so it is uploaded whole. |
+
+## A percentile for a third of the sensors
+
+`h2-soil-temperature-p90` took 3.3 to 6.6 s on the unchanged build, for a target of 3. It is no scan: it names sensors by their depth, so it needs the histograms that keep each sensor apart, and a third of the sensors are in every page.
+In nine askings it fetched 27 to 39 MB, whether it spanned 6 days or 25. Packs were 19 to 32 MB of that, in 70 to 100 objects for the longer periods, and the raw ends 2 to 6. It computed for 0.6 to 0.8 s.
+
+**Nothing was changed.** 30 MB are 2.4 s of a shed's link, and a job's trips take as long. Fewer bytes would need other histograms in the packs, or cards that hold them.
