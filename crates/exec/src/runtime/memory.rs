@@ -505,6 +505,11 @@ impl Share {
             && self.account.profile().read_bytes < LIGHT_READ_BYTES
     }
 
+    /// Whether the node is short of memory, and this query holds enough to make a difference.
+    pub(super) fn is_worth_freeing(&self) -> bool {
+        self.memory.is_near_limit() && self.reserved() > self.memory.bytes(1)
+    }
+
     /// Whether it has the grant of a query that runs for long, or could take it now.
     pub(super) fn may_run_long(&self) -> bool {
         self.widen(&mut self.held.lock(), self.memory.bytes(self.memory.long_grant()), 0)

@@ -352,7 +352,7 @@ impl Runner {
     /// store has delayed needs none, or it would wait for the end of whatever scans have them all.
     async fn until_overdue(&self, share: &Share) {
         self.env.sleep(LIGHT_TIME).await;
-        let goes_on = || !share.may_run_long() && share.is_light() && !self.memory.is_near_limit();
+        let goes_on = || !share.may_run_long() && share.is_light() && !share.is_worth_freeing();
         if share.fast_path.is_none()
             && goes_on()
             && let Some(_place) = self.admission.delayed_place(share.account.user())
