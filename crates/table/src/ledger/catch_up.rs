@@ -120,6 +120,12 @@ fn lag_of_list(pace: Duration) -> Duration {
 }
 
 impl Start {
+    /// Whether a busy table was last seen long ago, during a pause in its writes.
+    fn may_have_resumed(&self) -> bool {
+        let was_busy = self.state.is_worth_listing() && self.state.pace < STOPPED_AFTER;
+        was_busy && self.is_old && self.expected == 0
+    }
+
     /// From a `state` that no manifest list is known to be ahead of.
     fn without_list(state: Arc<State>, expected: u64) -> Start {
         Start { state, expected, may_skip: false, is_old: false, begun: None }
@@ -240,7 +246,8 @@ impl Ledger {
     /// Waits until some reader has a state that is only a few versions behind the head, and guesses how many.
     /// It makes no request.
     pub(crate) async fn until_recent(&self) -> (Arc<State>, u64) {
-        let Start { state, expected, .. } = self.learnt.until(|()| self.nearby_start()).await;
+        let recent = |_: &()| self.nearby_start().filter(|it| !it.may_have_resumed());
+        let Start { state, expected, .. } = self.learnt.until(recent).await;
         (state, expected)
     }
 

@@ -152,6 +152,19 @@ async fn a_table_that_was_last_seen_to_be_slow_and_is_now_busy_takes_two_rounds(
 }
 
 #[tokio::test(start_paused = true)]
+async fn what_was_seen_long_ago_in_a_pause_of_a_busy_table_is_not_taken_for_recent() -> Result<()> {
+    let ((_store, writer, reader), table) = (farm("1 day").await, readings());
+    write(&writer, 0..100).await?;
+    sleep(seconds(30)).await;
+    ask(&reader).await?;
+    write(&writer, 100..200).await?;
+    let ((recent, _), (head, ..)) =
+        tokio::try_join!(biased; reader.tables.until_recent_snapshot(&table), ask(&reader))?;
+    assert!(recent.version().0 + 16 > head.version().0, "{:?}", recent.version());
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
 async fn queries_share_a_reading_only_if_it_has_yet_to_ask_for_versions() -> Result<()> {
     let (_store, writer, reader) = farm("1 day").await;
     write(&writer, 0..5).await?;
