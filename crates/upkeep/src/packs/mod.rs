@@ -6,7 +6,7 @@
 //! *index*. On top of those are the [open] packs, for the files that are too young for that.
 //!
 //! A pack names its files, which never change, so what it says is true for ever. A query uses it
-//! only if every one of those files is in its snapshot. Packs therefore need no place in the ledger,
+//! only if every one of those files is in its snapshot, or has [heirs] there. Packs therefore need no place in the ledger,
 //! no fence and no pin: the index is a hint, and any pack may be deleted at any time.
 //!
 //! This module decides what is packed, listed and deleted. What is *in* a pack is the business of a
