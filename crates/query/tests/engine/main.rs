@@ -53,6 +53,10 @@ struct Node {
 
 impl Node {
     fn start(store: &SimStore) -> Node {
+        Node::with_card(store, None)
+    }
+
+    fn with_card(store: &SimStore, disk_cache: Option<apiary_query::DiskCache>) -> Node {
         // A test that fails for a failed rewrite then shows why.
         let log = tracing_subscriber::fmt().with_max_level(tracing::Level::ERROR);
         log.with_test_writer().try_init().ok();
@@ -61,7 +65,7 @@ impl Node {
         let tables = Tables::new(Member::join(bucket.clone(), config));
         // The limit is on the process, which all tests share. Memory is tested on the binary.
         let config =
-            Config { memory_bytes: 16 << 30, spill_dir: None, disk_cache: None, trim_heap: || {} };
+            Config { memory_bytes: 16 << 30, spill_dir: None, disk_cache, trim_heap: || {} };
         let engine =
             Engine::new(tables.clone(), bucket.clone(), Compute::start(2).unwrap(), config);
         Node { engine: engine.unwrap(), tables, bucket, link, store: store.clone() }

@@ -3,7 +3,9 @@
 use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
+use apiary_bucket::sim::Profile;
 use apiary_bucket::{Env, Verb};
 use apiary_query::Spreading;
 use parking_lot::Mutex;
@@ -133,5 +135,35 @@ async fn a_file_from_a_clock_that_is_years_ahead_stays_out_of_the_open_packs() {
     node.ask(&readings("2036-01-01T00:00:00", 1.0, 5)).await.unwrap();
     compact_into(&node, None).await;
     assert!(check(&pack(&node).await, LATEST).await);
+    assert_eq!(objects_read(&node, LATEST).await, [1, 0, 1]);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn on_a_distant_store_a_look_up_reads_one_pack_for_the_newest_files_even_once_they_are_merged()
+ {
+    let node = busy_farm().await;
+    for second in 0..40 {
+        node.ask(&readings(&format!("2026-10-25T02:31:{second:02}"), 0.01, 30)).await.unwrap();
+    }
+    pack(&node).await;
+    assert_eq!(objects_read(&node, LATEST).await, [1, 0, 41]);
+
+    let time = Duration::from_millis(80);
+    node.store.set_profile(Profile { median: time, p99: time, ..Profile::default() });
+    let packer = Node::start(&node.store);
+    packer.ask(LATEST).await.unwrap();
+    pack(&packer).await;
+    node.store.set_profile(Profile::default());
+    let reads_one_pack = async || {
+        let reader = Node::start(&node.store);
+        assert!(check(&reader, LATEST).await && check(&reader, HOURLY).await);
+        assert_eq!(objects_read(&node, LATEST).await, [1, 0, 0]);
+    };
+    reads_one_pack().await;
+    compact_into(&node, None).await;
+    reads_one_pack().await;
+
+    node.ask("DELETE FROM readings WHERE ts >= '2026-10-25T02:31:39'").await.unwrap();
+    assert!(check(&Node::start(&node.store), LATEST).await);
     assert_eq!(objects_read(&node, LATEST).await, [1, 0, 1]);
 }

@@ -1,11 +1,16 @@
 //! Packs must never change an answer, whatever has become of their files, or of themselves.
 
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use apiary_bucket::Env;
 use apiary_planner::summary::packs::Index;
+use apiary_query::DiskCache;
 use apiary_table::{Alteration, TableName};
 use apiary_upkeep::UpkeepTask;
+use serde_json::{Value, json};
 
 use super::questions::Questions;
 use super::{check, compact_into, empty_farm, explain, readings};
@@ -206,4 +211,43 @@ async fn files_with_few_rows_of_each_series_get_a_pack_by_series_from_their_rows
             assert!(!is_packed || check(&reader, sql).await);
         }
     }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_large_index_is_read_from_the_card_after_a_restart() {
+    let (node, key) = (pack(&farm_of(8).await).await, "packs/readings/index.1");
+    let mut index = Index::decode(&node.store.contents(key)[key]).unwrap();
+    let model = json!(index.0[0]);
+    let pack_of = |stem: &str, members: Value| {
+        let mut pack = model.clone();
+        (pack["stem"], pack["members"]) = (stem.into(), members);
+        pack
+    };
+    let names = (0..2_000_u32).map(|it| blake3::hash(&it.to_le_bytes()).to_string());
+    let packs = names.map(|name| json!({ "pack": pack_of(&name, json!([{ "file": name }])) }));
+    index.0.push(serde_json::from_value(pack_of("of other files", packs.collect())).unwrap());
+    let (object, dir) = (index.encode(), tempfile::tempdir().unwrap());
+    node.bucket.put(key, object.clone()).await.unwrap();
+    node.bucket.delete(&["packs/readings/index.open".to_owned()]).await.unwrap();
+
+    let start = async || {
+        let card = DiskCache { dir: dir.path().to_owned(), size_bytes: 64 << 20 };
+        let (node, reads) = (Node::with_card(&node.store, Some(card)), Arc::new(AtomicU64::new(0)));
+        let counted = Arc::clone(&reads);
+        node.link.garble_reads(move |read, object| {
+            let object = object.as_ref().filter(|_| read == key);
+            counted.fetch_add(object.map_or(0, |it| it.bytes.len() as u64), Relaxed);
+        });
+        assert!(explain(&node, &format!("{DAILY} GROUP BY 1, 2")).await.ends_with("packed"));
+        (node, reads.load(Relaxed))
+    };
+    let (first, bytes) = start().await;
+    assert!(bytes >= object.len() as u64);
+    let written = async {
+        while first.engine.load().cache.disk.written_bytes < object.len() as u64 {
+            first.bucket.env().sleep(Duration::from_millis(20)).await;
+        }
+    };
+    first.bucket.env().timeout(Duration::from_secs(120), written).await.unwrap();
+    assert!(start().await.1 < object.len() as u64 / 4);
 }

@@ -46,20 +46,23 @@ async fn a_pack_that_the_swarm_makes_in_pieces_changes_no_answer() {
     let mut packers = Vec::new();
     for Node { engine, tables, bucket, .. } in &nodes {
         let (packer, member) = (engine.packer().at(pace), tables.member().clone());
-        let merger = Merger::new(tables.clone(), bucket.clone(), 8 << 20, 1);
+        let merger = Merger::new(tables.clone(), bucket.clone(), 240 << 20, 1);
         let runners = BTreeMap::from([(Kind::Upkeep, packer.runner(merger.clone()))]);
         member.joined().await;
         let jobs = Jobs::start(member.clone(), 4, runners);
         packers.push(packer.beside(&Compactor::new(member, merger, jobs)));
     }
     nodes[0].tables.member().fresh_roster().await.unwrap();
-    for _height in 1..=3 {
+    // A job of two nodes has room for the pieces of one pack.
+    for _round in 0..8 {
         packers[0].tend(&TableName::parse("readings").unwrap()).await.unwrap();
     }
     let index = store.contents("packs/readings/index.1").into_values().next().unwrap();
-    let [top] = &Index::decode(&index).unwrap().0[..] else { panic!("one pack has all") };
+    let tops = Index::decode(&index).unwrap().0;
+    assert_eq!(Vec::from_iter(tops.iter().map(|it| it.file_count())), [8]);
+    let top = &tops[0];
     let stems = (0..top.manifest.parts()).map(|it| top.key(it).split('.').next().map(String::from));
-    assert!(top.file_count() == 8 && BTreeSet::from_iter(stems).len() > 2);
+    assert!(BTreeSet::from_iter(stems).len() > 2);
 
     let (node, spread) = (Node::start(&store), Node::start(&store).spreading(Spreading::Always));
     for sql in [
