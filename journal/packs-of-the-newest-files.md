@@ -62,11 +62,11 @@ With 1,000 packs in 1.1 MB, a restart now reads 4 kB. No byte is read twice, wha
 
 ## The pyramid
 
-A pack of height 4 was one board's work for over 25 minutes, and a job's results were lost with the node that had posted it.
+A pack of height 4 was one board's work. On one load it was not finished in 25 minutes, and on the next, with no scans or restarts beside it, it took five. And a job's results were lost with the node that had posted it.
 
 - A high pack is now made in up to 16 pieces, if no more than 64 packs are due. Summaries of one reading and granularity stay together, since those decide whether each other is worth having. The rest of that is decided when the pieces are joined.
   The longest piece still has all the hourly rollups, or all the daily ones.
 - Each task leaves a receipt, and the next job takes what it finds. A restart loses only the tasks that are under way. Resuming within a task was weighed, but two attempts would then write the same parts.
 - A task reads its members' descriptions from an object of their own. It used to read the whole index into the node's process, which may be why two had failed for memory.
 
-**This has run only in tests.** We reckon a few minutes for each height above the second. The second is bound by the sheds' uplinks, and is as it was.
+**This has run only in tests,** so its gain in time is not known. Heights 1 and 2 took five minutes each on that load, with hundreds of packs at once, and are as they were.

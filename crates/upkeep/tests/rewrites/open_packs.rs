@@ -297,14 +297,15 @@ async fn a_courier_reads_the_open_packs_once_for_all_who_ask_and_the_cache_then_
 async fn merge(node: &Node, rows: u64, rows_each: usize) {
     let snapshot = node.snapshot().await;
     let inputs = snapshot.files().filter(|it| it.rows == rows).cloned().collect();
-    let (mut compaction, inputs) = node.tables.compact(&snapshot, inputs).await.unwrap();
-    let batches = inputs.into_iter().flat_map(|it| it.batches().unwrap()).map(Result::unwrap);
+    let (mut compaction, inputs) =
+        node.tables.compact(&snapshot, inputs).await.expect("they are there");
+    let batches = inputs.into_iter().flat_map(|it| it.batches().expect("a file")).flatten();
     for batches in Vec::from_iter(batches).chunks(rows_each / rows as usize) {
-        let mut file = SortedFile::new(snapshot.definition(), None, None, 0).unwrap();
-        batches.iter().for_each(|batch| file.write(batch).unwrap());
-        compaction.add(file).await.unwrap();
+        let mut file = SortedFile::new(snapshot.definition(), None, None, 0).expect("a new file");
+        batches.iter().for_each(|batch| file.write(batch).expect("it fits"));
+        compaction.add(file).await.expect("the store is up");
     }
-    compaction.commit().await.unwrap();
+    compaction.commit().await.expect("they are the same rows");
 }
 
 /// With a pack of four more files of three rows and two of four, and with nothing that tends it any more.
@@ -321,7 +322,7 @@ async fn left_with_new_files() -> (SimStore, Node) {
 async fn most_files_packed(store: &SimStore, node: &Node) -> usize {
     let (index, snapshot) = (on_a_new_node(store, node).await, node.snapshot().await);
     let holding = index.0.iter().flat_map(|it| it.largest(&|it| it.holds_for(&snapshot)));
-    holding.map(Pack::file_count).max().unwrap()
+    holding.map(Pack::file_count).max().expect("some pack holds")
 }
 
 #[tokio::test(start_paused = true)]
