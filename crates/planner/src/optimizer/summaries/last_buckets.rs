@@ -6,7 +6,7 @@
 //!
 //! gets the condition `date_trunc('minute', ts) >= '09:33'`, which [`bounds`](super::bounds) turns into a range.
 //! The condition is on a key of the aggregate, so it drops whole groups, and only those that sort after all the rest.
-//! Its constant is a guess. The plan is run with it, and keeps it only if that fills the limit.
+//! Its constant is a guess. The plan is run with it, and keeps it only if that fills the limit. Otherwise it guesses further.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -27,6 +27,8 @@ use crate::summary::packs::Indexes;
 
 /// A larger answer is not worth working out twice.
 const MOST_ROWS: usize = 2_000;
+/// Each guess is so many times as long as the buckets that are wanted. Those of a slow or silent series are far apart.
+const SLACKS: [i64; 3] = [1, 16, 256];
 
 /// A sort with a limit, over an aggregate of a `stretch` of a table that has so many `rows` in the query's range.
 struct Shortened {
@@ -41,23 +43,39 @@ pub(super) async fn rewrite(
     packs: &Indexes,
     plan: &LogicalPlan,
 ) -> Result<Option<LogicalPlan>> {
-    let of = |node: &LogicalPlan| Shortened::of(&Planner::new(&planning.state, packs, &[]), node);
+    let of = |node: &LogicalPlan, slack| {
+        Shortened::of(&Planner::new(&planning.state, packs, &[]), node, slack)
+    };
     let shortened = narrowing::rewrite(
         planning,
         ("last buckets", plan),
-        |node| Ok(of(node)?.is_some()),
+        |node| Ok(of(node, SLACKS[0])?.is_some()),
         |node| async move {
-            let shortened = of(&node)?.expect("it was one before");
-            shortened.stretch_if_enough(planning, packs).await
+            for slack in SLACKS {
+                let Some(shortened) = of(&node, slack)? else { break };
+                if let Some(stretch) = shortened.stretch_if_enough(planning, packs).await? {
+                    return Ok(Some(stretch));
+                }
+            }
+            Ok(None)
         },
-        |node, _| Ok(of(node)?.map(|it| (it.plan, Report::default()))),
+        |node, found| {
+            for slack in SLACKS {
+                if let Some(it) = of(node, slack)?
+                    && found.of_any_series().hull() == Some(it.stretch)
+                {
+                    return Ok(Some((it.plan, Report::default())));
+                }
+            }
+            Ok(None)
+        },
     );
     let finish = |(plan, report)| Draft::of(plan, report).finish(&planning.state);
     shortened.await?.map(finish).transpose()
 }
 
 impl Shortened {
-    fn of(planner: &Planner, plan: &LogicalPlan) -> Result<Option<Shortened>> {
+    fn of(planner: &Planner, plan: &LogicalPlan, slack: i64) -> Result<Option<Shortened>> {
         let LogicalPlan::Sort(Sort { expr: order, fetch: Some(limit @ 1..=MOST_ROWS), .. }) = plan
         else {
             return Ok(None);
@@ -85,7 +103,8 @@ impl Shortened {
         {
             return Ok(None);
         }
-        let Some((stretch, furthest)) = guess(planner, (&trace, &needs), &bucket, *asc, *limit)?
+        let Some((stretch, furthest)) =
+            guess(planner, (&trace, &needs), &bucket, *asc, (*limit, slack))?
         else {
             return Ok(None);
         };
@@ -120,14 +139,14 @@ impl Shortened {
     }
 }
 
-/// A stretch at one end of the scan in which `bucket` has more than so many `values`, and the value furthest from that
-/// end. `None` unless the stretch is a small part of the scan.
+/// A stretch at one end of the scan in which `bucket` has more than so many `values`, times some `slack`, and the value
+/// furthest from that end. `None` unless the stretch is a small part of the scan.
 fn guess(
     planner: &Planner,
     (trace, needs): (&Trace, &Needs),
     bucket: &Expr,
     is_first: bool,
-    values: usize,
+    (values, slack): (usize, i64),
 ) -> Result<Option<(Range<i64>, ScalarValue)>> {
     // Stray dates are in small files, which have no summaries.
     let (files, asked) = (trace.files(planner.session)?, needs.range_allowed_by(&trace.filters));
@@ -142,12 +161,14 @@ fn guess(
     let steps = values as i64 + 1;
     let longest_step = (all.end.abs_diff(all.start) / SAVING) as i64 / steps;
     let lengths = std::iter::successors(Some(1_000_000), |micros| Some(micros * 2));
-    Ok(lengths.take_while(|&step| step <= longest_step).find_map(|step| {
+    let with_step = |step: i64| {
         let start = if is_first { all.start } else { all.end - 1 - steps * step };
         let values =
             prober.if_rising(&*bucket, (0..=steps).map(|it| start + it * step).collect())?;
         let furthest =
             ScalarValue::try_from_array(&values, if is_first { steps as usize } else { 0 });
         Some((start..start + steps * step, furthest.ok()?))
-    }))
+    };
+    let mut lengths = lengths.take_while(|&step| step <= longest_step / slack);
+    Ok(lengths.find(|&step| with_step(step).is_some()).and_then(|step| with_step(step * slack)))
 }

@@ -450,3 +450,23 @@ fn may_divide(cut: Option<Cut>, bands: Option<&Bands>) -> bool {
 fn is_only_of(state: &State, column: &str) -> bool {
     state.source().is_none_or(|it| it == column)
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_limits_that_every_row_must_meet_narrow_the_share_of_values() {
+        let bands = serde_json::json!([[1f64.to_bits(), 5f64.to_bits()]]);
+        let bands: Bands = serde_json::from_value(bands).unwrap();
+        let share = |is_limited, limits: &[(bool, f64)]| {
+            let limit = |&(is_upper, at)| Limit { is_upper, cut: Some(Cut::JustAbove(at)) };
+            let limits = limits.iter().map(limit).collect();
+            Uses { is_limited, limits, ..Uses::default() }.share_within_limits(&bands)
+        };
+        assert_eq!(share(true, &[(false, 4.0)]), 0.25);
+        assert_eq!(share(true, &[(false, -9.0), (true, 3.0)]), 0.5);
+        assert_eq!(share(true, &[(false, 7.0)]), 0.0);
+        assert_eq!(share(false, &[(false, 4.0)]), 1.0);
+    }
+}

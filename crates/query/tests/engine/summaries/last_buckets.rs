@@ -53,3 +53,21 @@ async fn only_the_files_of_the_last_buckets_are_read_unless_they_are_too_few() {
         assert!(plan.contains(files) && plan.lines().count() == 1, "{sql}\n{plan}");
     }
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_guess_that_falls_short_is_made_longer() {
+    let node = empty_farm().await;
+    for day in 1..=4 {
+        node.must(&readings(&format!("2026-10-0{day}T00:00:00"), 3.0, 24_000)).await;
+        compact_into(&node, None).await;
+    }
+    // A sensor reads every 36 seconds.
+    for order in ["DESC", "ASC"] {
+        let sql = format!(
+            "SELECT DISTINCT ts, depth FROM readings WHERE sensor = 's3' ORDER BY ts {order} LIMIT 10"
+        );
+        check(&node, &sql).await;
+        let plan = explain(&node, &sql).await;
+        assert!(plan.contains("1 file:") && plan.lines().count() == 1, "{sql}\n{plan}");
+    }
+}
