@@ -34,3 +34,19 @@ The old rule still applies beside it, since a node of an earlier release drops r
 
 The forwarder must know that a keyed batch is a retry, in case an outage outlasts the table's memory of the first. It kept 256 keys, which had taken three minutes to drain and may now take one flush.
 It keeps at least 4,096, in a ring of notes of which a flush writes one. One list of that length would have put 3 GB a day on the card.
+
+## Measured
+
+By `crates/forward/benchmarks/outage.py`, once each, set up [as before](the-forwarder.md#measured), on four cores of a very busy machine. The earlier figures are from that page, and were not taken in turn with these.
+
+| backlog, in batches of 620 rows | rows | drained in | before | peak memory | a light question meanwhile: median, slowest (idle) |
+| --- | --- | --- | --- | --- | --- |
+| six hours of CSV with keys | 1,339,200 | 24 s | 26 minutes, from a run of a thirtieth | 43 MiB | 0.23, 0.46 s (0.23, 0.37) |
+| three days of lines | 16,070,400 | 425 s | 399 s | 45 MiB | 0.28, 0.66 s (0.23, 0.36) |
+
+The recipes, with Mosquitto and Telegraf, went through a cut of 20 minutes, 46 kills of the forwarder and 44 of nodes. Of 89,314 readings for each recipe none was lost or doubled, and no time was off by over 0.1 s.
+
+131 random histories were sent both to a node and through a forwarder, and left the same rows. They had lines and CSV, with and without keys, repeats, corrections, bad lines and deletions, under three kinds of key and both kinds of token.
+
+**A wrong guess.** At first the manifest joined neighbouring batches whose lines had all been given their times, since each such line is a point of its own. Under a primary key without the time they are not, and a token that only adds replaced one again.
+The three runs of `outage.py` were made before that was undone. They have no such lines.

@@ -265,7 +265,13 @@ class Queue(unittest.TestCase):
     def test_a_node_refuses_a_manifest_that_does_not_fit_its_body(self) -> None:
         sql("CREATE TABLE manifest (time TIMESTAMP, n INT)")
         headers = CSV | {"Apiary-Gathered": "true", "Idempotency-Key": "k"}
-        for batches in [], [{"bytes": 3}], [{"bytes": 2**64 - 1}] * 2, [{"bytes": 4, "key": ""}], [{"bytes": 0}] * 20_000:
+        for batches in (
+            [],
+            [{"bytes": 3}],
+            [{"bytes": 2**64 - 1}] * 2,
+            [{"bytes": 4, "key": ""}],
+            [{"bytes": 0}] * 20_000,
+        ):
             for path in "/v1/tables/manifest/rows", "/api/v2/write":
                 body = json.dumps({"batches": batches}) + "\nn\n1\n"
                 self.assertEqual(call(URLS[0] + path, body.encode(), headers=headers)[0], 400)
