@@ -196,6 +196,8 @@ impl Engines {
             CLICKHOUSE_TABLE,
             &format!("INSERT INTO readings SELECT {COLUMNS} FROM file({files}, Parquet)"),
             "OPTIMIZE TABLE readings FINAL",
+            // Its default, a pool of threads, costs more processor time on files that are in memory.
+            "SET local_filesystem_read_method = 'pread'",
             &format!("SET max_threads = {}, use_query_condition_cache = 0", args.total_threads()),
         ] {
             clickhouse.ask(statement, PATIENCE).await?;
