@@ -12,6 +12,7 @@ use std::process::Command;
 use anyhow::{Context, Result, ensure};
 
 const VERSITYGW: &str = "github.com/versity/versitygw/cmd/versitygw@v1.8.0";
+const MINIO: &str = "minio-server=2025.01.20.14.49.07";
 const TELEGRAF: &str = "github.com/influxdata/telegraf/cmd/telegraf@v1.37.2";
 /// With all its plugins it takes many minutes to build, and with these a few seconds.
 const TELEGRAF_TAGS: &str = "custom,inputs.file,inputs.http,inputs.mqtt_consumer,outputs.influxdb,outputs.influxdb_v2,outputs.postgresql,parsers.influx,parsers.json,parsers.value,processors.starlark,serializers.influx";
@@ -37,6 +38,17 @@ pub fn workspace_root() -> &'static Path {
 /// The S3-compatible store that stands in for the real bucket. Installing it needs Go.
 pub fn versitygw() -> Result<PathBuf> {
     Ok(go_install("versitygw", &[VERSITYGW])?.join("versitygw"))
+}
+
+/// A second store, and one that people run themselves. Installing it needs micromamba.
+pub fn minio() -> Result<PathBuf> {
+    let dir = install("minio", MINIO, |dir| {
+        run(Command::new("micromamba")
+            .args(["create", "--yes", "--quiet", "--override-channels", "--channel=conda-forge"])
+            .args([MINIO, "--prefix"])
+            .arg(dir.join("environment")))
+    })?;
+    Ok(dir.join("environment/bin/minio"))
 }
 
 /// The agent with which most people send line protocol.

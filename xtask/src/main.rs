@@ -49,6 +49,7 @@ fn main() -> Result<()> {
 fn install_tools() -> Result<()> {
     let tools: [fn() -> Result<PathBuf>; _] = [
         xtask::versitygw,
+        xtask::minio,
         xtask::python,
         xtask::clients,
         xtask::telegraf,

@@ -8,6 +8,7 @@ mod gateways;
 mod keys;
 mod lines;
 mod loads;
+mod minio;
 mod r2;
 mod readers;
 mod rewrites;

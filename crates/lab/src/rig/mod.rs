@@ -41,7 +41,7 @@ pub use self::cgroup::Cgroup;
 pub use self::elsewhere::Elsewhere;
 pub use self::node::{Node, NodeConfig};
 use self::store::Store;
-pub use self::store::{s3_client, s3_env};
+pub use self::store::{StoreKind, s3_client, s3_env};
 pub use self::usage::Usage;
 use self::yard::Yard;
 pub(crate) use self::yard::claim_address;
@@ -73,6 +73,8 @@ pub struct RigConfig {
     pub node: NodeConfig,
     /// How many sites to deal the nodes out over: `shed-0`, `shed-1` and so on.
     pub sites: usize,
+    /// Which program the store is.
+    pub store: StoreKind,
     /// How the store behaves.
     pub profile: Profile,
     /// The seed of the proxy's luck.
@@ -99,6 +101,7 @@ impl RigConfig {
             nodes: 0,
             node: NodeConfig::default(),
             sites: 40,
+            store: StoreKind::default(),
             profile: Profile::DIRECT,
             seed: 0,
             store_dir: None,

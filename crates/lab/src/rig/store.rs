@@ -1,4 +1,4 @@
-//! The real S3 store: versitygw on a directory.
+//! The real S3 store: versitygw or MinIO, on a directory.
 
 use std::net::SocketAddr;
 use std::os::unix::fs::MetadataExt;
@@ -12,6 +12,7 @@ use object_store::ObjectStore;
 use object_store::aws::AmazonS3Builder;
 use parking_lot::Mutex;
 use tokio::net::TcpStream;
+use tokio::task::spawn_blocking;
 
 use super::yard::{Yard, tail};
 use super::{ACCESS_KEY, BUCKET, REGION, RigConfig, SECRET_KEY};
@@ -19,7 +20,45 @@ use super::{ACCESS_KEY, BUCKET, REGION, RigConfig, SECRET_KEY};
 const PORT: u16 = 17_471;
 const START_LIMIT: Duration = Duration::from_secs(60);
 
+/// Which program serves the bucket.
+#[derive(Clone, Copy, Debug, Default)]
+pub enum StoreKind {
+    /// It starts at once, and keeps each object as a plain file.
+    #[default]
+    Versitygw,
+    /// Its files are in a format of its own, so they cannot be copied or changed by a test.
+    Minio,
+}
+
+impl StoreKind {
+    /// Installs the program if need be. The directory is the one argument that is still to come.
+    fn command(self, address: SocketAddr, scratch: &Path) -> Result<Command> {
+        let (mut command, address) = (Command::new(self.program()?), address.to_string());
+        match self {
+            StoreKind::Versitygw => command
+                .args(["--port", &address, "--region", REGION])
+                .args(["--access", ACCESS_KEY, "--secret", SECRET_KEY])
+                .args(["--keep-alive", "--quiet", "posix"]),
+            StoreKind::Minio => command
+                .envs([("MINIO_ROOT_USER", ACCESS_KEY), ("MINIO_ROOT_PASSWORD", SECRET_KEY)])
+                // It must call nobody, and listen on no other port.
+                .envs([("MINIO_UPDATE", "off"), ("MINIO_BROWSER", "off")])
+                .args(["server", "--quiet", "--address", &address, "--certs-dir"])
+                .arg(scratch.join("certificates")),
+        };
+        Ok(command)
+    }
+
+    fn program(self) -> Result<PathBuf> {
+        match self {
+            StoreKind::Versitygw => xtask::versitygw(),
+            StoreKind::Minio => xtask::minio(),
+        }
+    }
+}
+
 pub(super) struct Store {
+    kind: StoreKind,
     pub(super) address: SocketAddr,
     pub(super) dir: PathBuf,
     /// Unless it runs elsewhere, or has been killed.
@@ -34,23 +73,17 @@ impl Store {
             copy_bucket(original, &dir).with_context(|| format!("copying {original:?}"))?;
         }
         std::fs::create_dir_all(dir.join(BUCKET))?;
-        let store = Store { address: yard.address(PORT), dir, process: Mutex::default() };
+        let (kind, address) = (config.store, yard.address(PORT));
+        let store = Store { kind, address, dir, process: Mutex::default() };
         store.launch(yard).await?;
         Ok(store)
     }
 
     pub(super) async fn launch(&self, yard: &Yard) -> Result<()> {
-        let versitygw = tokio::task::spawn_blocking(xtask::versitygw).await??;
-        let Store { address, dir, .. } = self;
+        let (kind, address, scratch) = (self.kind, self.address, yard.dir().to_owned());
+        let mut command = spawn_blocking(move || kind.command(address, &scratch)).await??;
         let log = yard.dir().join("store.log");
-        let mut process = yard.spawn(
-            Command::new(versitygw)
-                .args(["--port", &address.to_string(), "--region", REGION])
-                .args(["--access", ACCESS_KEY, "--secret", SECRET_KEY])
-                .args(["--keep-alive", "--quiet", "posix"])
-                .arg(dir),
-            &log,
-        )?;
+        let mut process = yard.spawn(command.arg(&self.dir), &log)?;
 
         let started = Instant::now();
         while TcpStream::connect(address).await.is_err() {
@@ -76,7 +109,12 @@ impl Store {
 
     /// A store that somebody else runs.
     pub(super) fn at(address: SocketAddr) -> Store {
-        Store { address, dir: PathBuf::new(), process: Mutex::default() }
+        Store {
+            kind: StoreKind::default(),
+            address,
+            dir: PathBuf::new(),
+            process: Mutex::default(),
+        }
     }
 
     pub(super) fn endpoint(&self) -> String {
