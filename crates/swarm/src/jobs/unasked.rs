@@ -56,7 +56,7 @@ impl Work {
         let held = held.map(|index| TaskId { stage, index }).filter(|it| !is_own(it));
         let mut held = Vec::from_iter(held);
         let is_for_driver = held.len() > MOST_HELD_FOR_A_TALLY;
-        let first_look = (self.started + TIMINGS.least_age / 2).max(self.env().now() + took / 3);
+        let first_look = (self.started + TIMINGS.least_age / 2).max(self.env().now() + took / 4);
         self.env().sleep_until(first_look).await;
         for turn in 0.. {
             if held.is_empty() || self.worker.board.was_crowded(Duration::ZERO) {
@@ -75,7 +75,7 @@ impl Work {
                     Tally::read(view, relay).await.map(|tally| tally.outlook(group))
                 }
             };
-            let mut pause = TIMINGS.tick.max((sent - began) / 2).max(view.bucket.slow_poll());
+            let mut pause = TIMINGS.tick.max((sent - began) / 6).max(view.bucket.slow_poll());
             if let Some(Outlook { tasks, open, late_ms }) = outlook {
                 held.retain(|it| !tasks.contains(&it.index) || open.contains(&it.index));
                 let left = late_ms.map(|at| at.saturating_sub(job.age_ms(&view.bucket)));
@@ -159,7 +159,7 @@ impl Work {
         let open =
             BTreeSet::from_iter((0..standings.len()).filter(|&it| !standings[it].has_ended()));
         if open != *told
-            && let Some(late_at) = TIMINGS.group_late_at(&standings, scene.awake)
+            && let Some(late_at) = TIMINGS.group_late_at(&standings, self.all_have_heard())
         {
             told.clone_from(&open);
             let late_in_ms = (late_at - self.env().now()).as_millis() as u64;

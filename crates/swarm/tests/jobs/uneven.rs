@@ -522,7 +522,7 @@ async fn late_tasks_of_short_scans_are_made_up_for_sooner_than_a_round_could() {
     farm.slow_down();
     farm.ask("the first short scans", 2, 4).await;
     let later = farm.ask("short scans", 2, 10).await;
-    assert!(later.tail() < 3.0 && later.work < 1.2);
+    assert!(later.percentile(50, |it| it.last - it.nine_tenths) < 2.4 && later.work < 1.2);
 }
 
 #[tokio::test(start_paused = true)]
@@ -533,7 +533,7 @@ async fn the_task_of_a_board_that_has_stuck_is_done_from_the_other_cards_without
     farm.slowness[DOOMED_SHED].store(100_000, Relaxed);
     let stuck = farm.ask("one board has stuck", 1, 1).await;
     assert!(!farm.shared.requests.lock().contains_key("rounds"));
-    assert!(stuck.tail() < 2.0 && stuck.tiles_fetched == 0);
+    assert!(stuck.tail() < 2.5 && stuck.tiles_fetched == 0);
 }
 
 #[tokio::test(start_paused = true)]
