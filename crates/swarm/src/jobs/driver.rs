@@ -115,7 +115,7 @@ impl Work {
             }
         }
         let is_helped = has_holders && relays.is_some() && parts::are_small(view, first);
-        let (mut refusals, mut refused_between, mut told) = (0, None, BTreeSet::new());
+        let (mut refusals, mut refused_between, mut listed) = (0, None, BTreeSet::new());
         env.sleep_until(ready + TIMINGS.least_age / 2).await;
         loop {
             let tick = env.now()
@@ -139,7 +139,7 @@ impl Work {
                     .extend(scene.tasks.iter().filter(was_lost).map(|it| (stage, it.owner)));
                 scene.is_helped = is_helped;
                 if has_holders && relays.is_some() {
-                    self.tell_holders(stage, &scene, &mut told);
+                    self.list_open(stage, &scene, &mut listed);
                 }
                 scene.outrun.extend(outrun.lock().iter().filter(|it| it.0 < stage).map(|it| it.1));
                 TIMINGS.next(&scene, env.now())

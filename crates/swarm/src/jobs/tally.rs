@@ -3,7 +3,6 @@
 //! The [driver](super::driver) could not poll 700 chains through one link. From 40 tallies it knows the whole stage,
 //! and from their silence which relays to replace.
 
-use std::collections::BTreeSet;
 use std::ops::Range;
 use std::time::Duration;
 
@@ -27,22 +26,6 @@ pub(super) struct Tally {
     tasks: Vec<Standing<u64>>,
 }
 
-/// What a holder needs to know of some tasks, to help [unasked](super::unasked). The driver keeps one of the whole stage.
-#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
-pub(super) struct Outlook {
-    pub(super) tasks: Range<usize>,
-    /// Those that are not known to have ended, and the age of the job at which they are late.
-    pub(super) open: BTreeSet<usize>,
-    pub(super) late_ms: Option<u64>,
-}
-
-impl Outlook {
-    /// No relay has this name, since none is of a stage that has relays itself.
-    pub(super) fn key(view: &View, stage: usize) -> String {
-        view.job.key().tally(view.job.nonce, TaskId { stage, index: 0 })
-    }
-}
-
 impl Tally {
     pub(super) async fn read(view: &View, relay: TaskId) -> Option<Tally> {
         view.bucket.get_hint(&view.job.key().tally(view.job.nonce, relay)).await.ok()?
@@ -52,10 +35,9 @@ impl Tally {
         Duration::from_millis(self.next_in_ms)
     }
 
-    /// What this says to holders, if it is of that `group`.
-    pub(super) fn outlook(&self, group: Range<usize>) -> Outlook {
-        let open = group.clone().zip(&self.tasks).filter(|it| !it.1.has_ended());
-        Outlook { late_ms: self.late_ms, open: open.map(|it| it.0).collect(), tasks: group }
+    /// How long it is until the rest of the group is late.
+    pub(super) fn late_in(&self, view: &View) -> Option<Duration> {
+        Some(Duration::from_millis(self.late_ms?.saturating_sub(view.job.age_ms(&view.bucket))))
     }
 
     /// How the group stood, if this was written `at` that moment.

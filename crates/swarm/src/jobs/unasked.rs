@@ -3,7 +3,7 @@
 //! Most tasks take half a second, and a round takes two to reach its last holder. But all that a holder needs to be told is
 //! a time. So each relay says in its [tally](super::tally) when the tasks of its group will be late.
 //!
-//! - A node that has finished its own task reads one tally, or the driver's summary of all. At that time it looks once at each task of which it holds a
+//! - A node that has finished its own task reads one tally. At that time it looks once at each task of which it holds a
 //!   [part](super::parts), and makes the part if nothing is in the task's chain.
 //! - From that time the relay collects the parts of its late tasks, and fetches small ones that do not come. It claims a task
 //!   only once it has them all, in the same entry as the output.
@@ -24,14 +24,19 @@ use super::attempt::{Means, PendingHold};
 use super::parts::{self, PartMaker};
 use super::rounds::Deal;
 use super::scene::{Scene, Standing};
-use super::tally::{Outlook, Tally};
+use super::tally::Tally;
 use super::task::Output;
 use super::timings::TIMINGS;
-use super::view::Pace;
+use super::view::{Pace, View};
 use super::work::Work;
 
-/// The driver's word is a third of a second older than a relay's, but spares a holder most of its looks.
-const MOST_HELD_FOR_A_TALLY: usize = 4;
+/// A holder of so many parts first reads the driver's list of open tasks. That is a second old, too old to tell the time by.
+const WORTH_THE_LIST: usize = 3;
+
+/// No relay's tally has this name, since a stage that has relays is not itself one of relays.
+fn list_key(view: &View, stage: usize) -> String {
+    view.job.key().tally(view.job.nonce, TaskId { stage, index: 0 })
+}
 
 impl Work {
     /// Makes this node's parts of the tasks of `stage` that turn out late.
@@ -55,8 +60,7 @@ impl Work {
         let held = view.plan.tasks_with_parts_at(self.name.as_u64(), (stage, width)).into_iter();
         let held = held.map(|index| TaskId { stage, index }).filter(|it| !is_own(it));
         let mut held = Vec::from_iter(held);
-        let is_for_driver = held.len() > MOST_HELD_FOR_A_TALLY;
-        let first_look = (self.started + TIMINGS.least_age / 2).max(self.env().now() + took / 4);
+        let first_look = (self.started + TIMINGS.least_age / 2).max(self.env().now() + took / 3);
         self.env().sleep_until(first_look).await;
         for turn in 0.. {
             if held.is_empty() || self.worker.board.was_crowded(Duration::ZERO) {
@@ -64,22 +68,14 @@ impl Work {
             }
             // Any relay may have died, so each is read in turn.
             let (sent, task) = (self.env().now(), held[turn % held.len()]);
-            let outlook = match is_for_driver {
-                true => view.bucket.get_hint(&Outlook::key(view, stage)).await.ok().flatten(),
-                false => {
-                    let groups = job.tasks(relays).map(|it| (it, input.range(it.index, width)));
-                    let Some((relay, group)) = { groups }.find(|it| it.1.contains(&task.index))
-                    else {
-                        return;
-                    };
-                    Tally::read(view, relay).await.map(|tally| tally.outlook(group))
+            let mut groups = job.tasks(relays).map(|it| (it, input.range(it.index, width)));
+            let Some((relay, group)) = groups.find(|it| it.1.contains(&task.index)) else { return };
+            let mut pause = TIMINGS.tick.max((sent - began) / 3).max(view.bucket.slow_poll());
+            if let Some(tally) = Tally::read(view, relay).await {
+                for (index, _) in group.zip(tally.standings(sent)).filter(|it| it.1.has_ended()) {
+                    held.retain(|it| it.index != index);
                 }
-            };
-            let mut pause = TIMINGS.tick.max((sent - began) / 6).max(view.bucket.slow_poll());
-            if let Some(Outlook { tasks, open, late_ms }) = outlook {
-                held.retain(|it| !tasks.contains(&it.index) || open.contains(&it.index));
-                let left = late_ms.map(|at| at.saturating_sub(job.age_ms(&view.bucket)));
-                match left.map(Duration::from_millis) {
+                match tally.late_in(view) {
                     Some(left) if left <= TIMINGS.tally_every.0 => {
                         self.env().sleep(left).await;
                         break;
@@ -90,6 +86,12 @@ impl Work {
                 }
             }
             self.env().sleep_until(sent + pause).await;
+        }
+        if held.len() >= WORTH_THE_LIST
+            && let Ok(Some(open)) =
+                view.bucket.get_hint::<BTreeSet<usize>>(&list_key(view, stage)).await
+        {
+            held.retain(|it| open.contains(&it.index));
         }
         join_all(held.into_iter().map(|task| maker.help_if_untouched(task))).await;
     }
@@ -152,21 +154,14 @@ impl Work {
         Some(())
     }
 
-    /// Tells the holders how the stage of `scene` stands, if more has ended than when it `told` them last.
-    pub(super) fn tell_holders(&self, stage: usize, scene: &Scene, told: &mut BTreeSet<usize>) {
-        let (view, standings) =
-            (&self.view, Vec::from_iter(scene.tasks.iter().map(|it| it.standing)));
-        let open =
-            BTreeSet::from_iter((0..standings.len()).filter(|&it| !standings[it].has_ended()));
-        if open != *told
-            && let Some(late_at) = TIMINGS.group_late_at(&standings, self.all_have_heard())
-        {
-            told.clone_from(&open);
-            let late_in_ms = (late_at - self.env().now()).as_millis() as u64;
-            let late_ms = Some(view.job.age_ms(&view.bucket) + late_in_ms);
-            let outlook = Outlook { tasks: 0..standings.len(), open, late_ms };
-            let (bucket, key) = (view.bucket.clone(), Outlook::key(view, stage));
-            self.worker.detach(async move { bucket.put_hint(&key, &outlook).await });
+    /// Lists the open tasks of `stage` for holders, once half have ended and whenever more have than were `listed`.
+    pub(super) fn list_open(&self, stage: usize, scene: &Scene, listed: &mut BTreeSet<usize>) {
+        let open = scene.tasks.iter().filter(|it| !it.standing.has_ended());
+        let open = BTreeSet::from_iter(open.map(|it| it.task.index));
+        if open != *listed && open.len() * 2 <= scene.tasks.len() {
+            listed.clone_from(&open);
+            let (bucket, key) = (self.view.bucket.clone(), list_key(&self.view, stage));
+            self.worker.detach(async move { bucket.put_hint(&key, &open).await });
         }
     }
 
