@@ -26,7 +26,7 @@ use super::task_permits::Need;
 use super::timings::TIMINGS;
 use super::view::Pace;
 use super::work::Work;
-use super::{Kind, Results, TaskId};
+use super::{Kind, Results, TaskId, unasked};
 use crate::{Node, NodeId};
 
 /// What the driver has heard of one relay.
@@ -114,8 +114,12 @@ impl Work {
                 watches.push(Watch { relay, group, tally: None, told, looked: None });
             }
         }
-        let is_helped = has_holders && relays.is_some() && parts::are_small(view, first);
-        let (mut refusals, mut refused_between, mut listed) = (0, None, BTreeSet::new());
+        let is_helped = relays.is_some()
+            && unasked::applies(view, stage, width)
+            && parts::are_small(view, first);
+        let mut on_trial = self.worker.worker_set.on_trial(&self.worker.member);
+        on_trial.retain(|node| has_holders && !is_helped && !view.plan.is_eased(node.as_u64()));
+        let (mut refusals, mut refused_between) = (0, None);
         env.sleep_until(ready + TIMINGS.least_age / 2).await;
         loop {
             let tick = env.now()
@@ -138,9 +142,7 @@ impl Work {
                     .lock()
                     .extend(scene.tasks.iter().filter(was_lost).map(|it| (stage, it.owner)));
                 scene.is_helped = is_helped;
-                if has_holders && relays.is_some() {
-                    self.list_open(stage, &scene, &mut listed);
-                }
+                scene.outrun.clone_from(&on_trial);
                 scene.outrun.extend(outrun.lock().iter().filter(|it| it.0 < stage).map(|it| it.1));
                 TIMINGS.next(&scene, env.now())
             };

@@ -1,4 +1,4 @@
-//! Making up for the late tasks of a wide stage without waiting for a [round](super::rounds).
+//! Making up for the late tasks of a wide stage that have few parts, without waiting for a [round](super::rounds).
 //!
 //! Most tasks take half a second, and a round takes two to reach its last holder. But all that a holder needs to be told is
 //! a time. So each relay says in its [tally](super::tally) when the tasks of its group will be late.
@@ -11,7 +11,6 @@
 //! Nothing is on record until then, so a task that ends by itself after all has cost only the parts. Whatever this misses
 //! is still late a little later, and is dealt.
 
-use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -23,19 +22,22 @@ use super::TaskId;
 use super::attempt::{Means, PendingHold};
 use super::parts::{self, PartMaker};
 use super::rounds::Deal;
-use super::scene::{Scene, Standing};
+use super::scene::Standing;
 use super::tally::Tally;
 use super::task::Output;
 use super::timings::TIMINGS;
 use super::view::{Pace, View};
 use super::work::Work;
 
-/// A holder of so many parts first reads the driver's list of open tasks. That is a second old, too old to tell the time by.
-const WORTH_THE_LIST: usize = 3;
+/// Each part costs a look. With more to a task a round takes fewer requests, and its time is less beside the task's own.
+const MOST_PARTS_PER_TASK: usize = 5;
+const TASKS_SAMPLED: usize = 16;
 
-/// No relay's tally has this name, since a stage that has relays is not itself one of relays.
-fn list_key(view: &View, stage: usize) -> String {
-    view.job.key().tally(view.job.nonce, TaskId { stage, index: 0 })
+/// Whether holders help with the tasks of `stage`, which has so many. All nodes agree on that.
+pub(super) fn applies(view: &View, stage: usize, width: usize) -> bool {
+    let sample = (0..width).step_by(width.div_ceil(TASKS_SAMPLED).max(1));
+    let parts = sample.clone().map(|index| view.plan.parts(TaskId { stage, index }).len());
+    (1..=sample.count() * MOST_PARTS_PER_TASK).contains(&parts.sum())
 }
 
 impl Work {
@@ -57,10 +59,13 @@ impl Work {
             took += view.state(task).output().map_or(Duration::ZERO, Output::took);
         }
         let (width, began) = (view.until_width(stage).await, self.env().now().earlier_by(took));
+        if !applies(view, stage, width) {
+            return;
+        }
         let held = view.plan.tasks_with_parts_at(self.name.as_u64(), (stage, width)).into_iter();
         let held = held.map(|index| TaskId { stage, index }).filter(|it| !is_own(it));
         let mut held = Vec::from_iter(held);
-        let first_look = (self.started + TIMINGS.least_age / 2).max(self.env().now() + took / 3);
+        let first_look = self.started + TIMINGS.least_age / 2;
         self.env().sleep_until(first_look).await;
         for turn in 0.. {
             if held.is_empty() || self.worker.board.was_crowded(Duration::ZERO) {
@@ -87,18 +92,15 @@ impl Work {
             }
             self.env().sleep_until(sent + pause).await;
         }
-        if held.len() >= WORTH_THE_LIST
-            && let Ok(Some(open)) =
-                view.bucket.get_hint::<BTreeSet<usize>>(&list_key(view, stage)).await
-        {
-            held.retain(|it| open.contains(&it.index));
-        }
         join_all(held.into_iter().map(|task| maker.help_if_untouched(task))).await;
     }
 
     /// Finishes the late tasks of this `group` of `stage` out of their parts. Somebody else polls them.
     pub(super) async fn make_up_for_late(&self, stage: usize, group: Range<usize>) {
         let (view, job, env) = (&self.view, &self.view.job, self.env());
+        if !applies(view, stage, view.until_width(stage).await) {
+            return;
+        }
         let awake = self.all_have_heard();
         loop {
             let standings = view.standings(stage, &group);
@@ -152,17 +154,6 @@ impl Work {
             self.attempt(task, 1, inputs, Means::Results(results), stake).await;
         }
         Some(())
-    }
-
-    /// Lists the open tasks of `stage` for holders, once half have ended and whenever more have than were `listed`.
-    pub(super) fn list_open(&self, stage: usize, scene: &Scene, listed: &mut BTreeSet<usize>) {
-        let open = scene.tasks.iter().filter(|it| !it.standing.has_ended());
-        let open = BTreeSet::from_iter(open.map(|it| it.task.index));
-        if open != *listed && open.len() * 2 <= scene.tasks.len() {
-            listed.clone_from(&open);
-            let (bucket, key) = (self.view.bucket.clone(), list_key(&self.view, stage));
-            self.worker.detach(async move { bucket.put_hint(&key, &open).await });
-        }
     }
 
     /// By when every node has had the chance to read the job, going by how old that was when this node did.

@@ -5,8 +5,8 @@
 //! [lagged](super::laggards) *rests*, and is left out of the next jobs. That goes as well for a node that has died
 //! and is still in the roster. One that was merely slow with data that others hold too is *eased*: it is given less.
 //!
-//! Either ends by itself, and is longer if the node then lags again.
-//! All of this is one hint:
+//! Either ends by itself, and is longer if the node then lags again. One that was eased is then *on trial*: unless it gets
+//! [unasked](super::unasked) help its task is raced from the start. All of this is one hint:
 //! if it is lost, or two judges overwrite each other, one more job is slow.
 //!
 //! A board that has restarted is in the roster twice until its old id is buried, and nothing there says which id is
@@ -40,8 +40,8 @@ const LONGEST_REST_SECONDS: u32 = 960;
 /// Each node has a time of its own in this range, so that few are tried again at once.
 const FIRST_EASE_SECONDS: Range<u32> = 120..240;
 const LONGEST_EASE_SECONDS: u32 = 3_600;
-/// A slow board lags in only one scan of three, so a node is watched until it has done well in so many.
-const GOOD_SCANS_TO_CLEAR: u8 = 4;
+/// A slow board lags in only one scan of three, so a node is watched until it has done well in so many. More would ease many sound ones.
+const GOOD_SCANS_TO_CLEAR: u8 = 3;
 
 /// About one node in this many can be resting. If more lag, the fault is not theirs.
 const NODES_PER_REST: usize = 4;
@@ -208,6 +208,16 @@ impl WorkerSet {
         nodes.into_iter().map(|(node, _)| node.id).take(places).collect()
     }
 
+    /// The nodes whose easing has run out, and that have yet to show that they are sound.
+    pub(super) fn on_trial(&self, member: &Member) -> BTreeSet<NodeId> {
+        let (now, roster, rests) = (self.bucket.store_time(), member.roster(), self.rests.lock());
+        let is_on_trial = |it: &Rest| it.remedy == Remedy::Ease && !it.reaches(now, 1);
+        let nodes = roster
+            .alive()
+            .filter(|it| rests.get(&key_of(it, Remedy::Ease)).is_some_and(is_on_trial));
+        nodes.map(|node| node.id).collect()
+    }
+
     /// Rests or eases the nodes that held up the job of `view`, which has been answered, and clears those that did well.
     pub(super) async fn judge(&self, view: &View, board: &Board, member: &Member) -> Result<()> {
         let (job, verdicts) = (&view.job, laggards::of_job(view, board));
@@ -289,11 +299,11 @@ mod tests {
     }
 
     #[test]
-    fn a_node_is_eased_if_it_lags_in_a_later_scan_before_four_have_gone_well() {
+    fn a_node_is_eased_if_it_lags_in_a_later_scan_before_three_have_gone_well() {
         assert_eq!(next((Watch, 0, 0), -1, Some(Ease)), Ruling::Stands);
-        assert_eq!(next((Watch, 0, 3), 9_000, Some(Ease)), Ruling::Begins(Ease, 120));
-        assert_eq!(next((Watch, 0, 2), 5, None), Ruling::Improves);
-        assert_eq!(next((Watch, 0, 3), 5, None), Ruling::Cleared);
+        assert_eq!(next((Watch, 0, 2), 9_000, Some(Ease)), Ruling::Begins(Ease, 120));
+        assert_eq!(next((Watch, 0, 1), 5, None), Ruling::Improves);
+        assert_eq!(next((Watch, 0, 2), 5, None), Ruling::Cleared);
     }
 
     #[test]

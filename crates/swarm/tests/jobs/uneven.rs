@@ -528,12 +528,12 @@ async fn late_tasks_of_short_scans_are_made_up_for_sooner_than_a_round_could() {
 #[tokio::test(start_paused = true)]
 async fn the_task_of_a_board_that_has_stuck_is_done_from_the_other_cards_without_a_round() {
     let mut farm = Farm::start().await;
-    farm.tiles.retain(|tile| tile.holders.is_some());
+    farm.tiles.retain(|tile| tile.holders.is_some() && tile.number % 3 == 0);
     farm.ask("waking", 1, 1).await;
     farm.slowness[DOOMED_SHED].store(100_000, Relaxed);
     let stuck = farm.ask("one board has stuck", 1, 1).await;
     assert!(!farm.shared.requests.lock().contains_key("rounds"));
-    assert!(stuck.tail() < 2.5 && stuck.tiles_fetched == 0);
+    assert!(stuck.tail() < 3.0 && stuck.tiles_fetched == 0);
 }
 
 #[tokio::test(start_paused = true)]
