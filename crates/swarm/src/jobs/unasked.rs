@@ -1,9 +1,9 @@
-//! Making up for the late tasks of a wide stage without waiting for a [round](super::rounds).
+//! Making up for the late tasks of a wide stage that have few parts, without waiting for a [round](super::rounds).
 //!
 //! Most tasks take half a second, and a round takes two to reach its last holder. But all that a holder needs to be told is
 //! a time. So each relay says in its [tally](super::tally) when the tasks of its group will be late.
 //!
-//! - A node that has finished its own task reads one tally, or the driver's summary of all. At that time it looks once at each task of which it holds a
+//! - A node that has finished its own task reads one tally. At that time it looks once at each task of which it holds a
 //!   [part](super::parts), and makes the part if nothing is in the task's chain.
 //! - From that time the relay collects the parts of its late tasks, and fetches small ones that do not come. It claims a task
 //!   only once it has them all, in the same entry as the output.
@@ -11,7 +11,6 @@
 //! Nothing is on record until then, so a task that ends by itself after all has cost only the parts. Whatever this misses
 //! is still late a little later, and is dealt.
 
-use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -23,15 +22,23 @@ use super::TaskId;
 use super::attempt::{Means, PendingHold};
 use super::parts::{self, PartMaker};
 use super::rounds::Deal;
-use super::scene::{Scene, Standing};
-use super::tally::{Outlook, Tally};
+use super::scene::Standing;
+use super::tally::Tally;
 use super::task::Output;
 use super::timings::TIMINGS;
-use super::view::Pace;
+use super::view::{Pace, View};
 use super::work::Work;
 
-/// The driver's word is a third of a second older than a relay's, but spares a holder most of its looks.
-const MOST_HELD_FOR_A_TALLY: usize = 4;
+/// Each part costs a look. With more to a task a round takes fewer requests, and its time is less beside the task's own.
+const MOST_PARTS_PER_TASK: usize = 5;
+const TASKS_SAMPLED: usize = 16;
+
+/// Whether holders help with the tasks of `stage`, which has so many. All nodes agree on that.
+pub(super) fn applies(view: &View, stage: usize, width: usize) -> bool {
+    let sample = (0..width).step_by(width.div_ceil(TASKS_SAMPLED).max(1));
+    let parts = sample.clone().map(|index| view.plan.parts(TaskId { stage, index }).len());
+    (1..=sample.count() * MOST_PARTS_PER_TASK).contains(&parts.sum())
+}
 
 impl Work {
     /// Makes this node's parts of the tasks of `stage` that turn out late.
@@ -52,11 +59,13 @@ impl Work {
             took += view.state(task).output().map_or(Duration::ZERO, Output::took);
         }
         let (width, began) = (view.until_width(stage).await, self.env().now().earlier_by(took));
+        if !applies(view, stage, width) {
+            return;
+        }
         let held = view.plan.tasks_with_parts_at(self.name.as_u64(), (stage, width)).into_iter();
         let held = held.map(|index| TaskId { stage, index }).filter(|it| !is_own(it));
         let mut held = Vec::from_iter(held);
-        let is_for_driver = held.len() > MOST_HELD_FOR_A_TALLY;
-        let first_look = (self.started + TIMINGS.least_age / 2).max(self.env().now() + took / 3);
+        let first_look = self.started + TIMINGS.least_age / 2;
         self.env().sleep_until(first_look).await;
         for turn in 0.. {
             if held.is_empty() || self.worker.board.was_crowded(Duration::ZERO) {
@@ -64,22 +73,14 @@ impl Work {
             }
             // Any relay may have died, so each is read in turn.
             let (sent, task) = (self.env().now(), held[turn % held.len()]);
-            let outlook = match is_for_driver {
-                true => view.bucket.get_hint(&Outlook::key(view, stage)).await.ok().flatten(),
-                false => {
-                    let groups = job.tasks(relays).map(|it| (it, input.range(it.index, width)));
-                    let Some((relay, group)) = { groups }.find(|it| it.1.contains(&task.index))
-                    else {
-                        return;
-                    };
-                    Tally::read(view, relay).await.map(|tally| tally.outlook(group))
+            let mut groups = job.tasks(relays).map(|it| (it, input.range(it.index, width)));
+            let Some((relay, group)) = groups.find(|it| it.1.contains(&task.index)) else { return };
+            let mut pause = TIMINGS.tick.max((sent - began) / 3).max(view.bucket.slow_poll());
+            if let Some(tally) = Tally::read(view, relay).await {
+                for (index, _) in group.zip(tally.standings(sent)).filter(|it| it.1.has_ended()) {
+                    held.retain(|it| it.index != index);
                 }
-            };
-            let mut pause = TIMINGS.tick.max((sent - began) / 2).max(view.bucket.slow_poll());
-            if let Some(Outlook { tasks, open, late_ms }) = outlook {
-                held.retain(|it| !tasks.contains(&it.index) || open.contains(&it.index));
-                let left = late_ms.map(|at| at.saturating_sub(job.age_ms(&view.bucket)));
-                match left.map(Duration::from_millis) {
+                match tally.late_in(view) {
                     Some(left) if left <= TIMINGS.tally_every.0 => {
                         self.env().sleep(left).await;
                         break;
@@ -97,6 +98,9 @@ impl Work {
     /// Finishes the late tasks of this `group` of `stage` out of their parts. Somebody else polls them.
     pub(super) async fn make_up_for_late(&self, stage: usize, group: Range<usize>) {
         let (view, job, env) = (&self.view, &self.view.job, self.env());
+        if !applies(view, stage, view.until_width(stage).await) {
+            return;
+        }
         let awake = self.all_have_heard();
         loop {
             let standings = view.standings(stage, &group);
@@ -150,24 +154,6 @@ impl Work {
             self.attempt(task, 1, inputs, Means::Results(results), stake).await;
         }
         Some(())
-    }
-
-    /// Tells the holders how the stage of `scene` stands, if more has ended than when it `told` them last.
-    pub(super) fn tell_holders(&self, stage: usize, scene: &Scene, told: &mut BTreeSet<usize>) {
-        let (view, standings) =
-            (&self.view, Vec::from_iter(scene.tasks.iter().map(|it| it.standing)));
-        let open =
-            BTreeSet::from_iter((0..standings.len()).filter(|&it| !standings[it].has_ended()));
-        if open != *told
-            && let Some(late_at) = TIMINGS.group_late_at(&standings, scene.awake)
-        {
-            told.clone_from(&open);
-            let late_in_ms = (late_at - self.env().now()).as_millis() as u64;
-            let late_ms = Some(view.job.age_ms(&view.bucket) + late_in_ms);
-            let outlook = Outlook { tasks: 0..standings.len(), open, late_ms };
-            let (bucket, key) = (view.bucket.clone(), Outlook::key(view, stage));
-            self.worker.detach(async move { bucket.put_hint(&key, &outlook).await });
-        }
     }
 
     /// By when every node has had the chance to read the job, going by how old that was when this node did.
