@@ -1,668 +1,656 @@
--- These questions are model-written, from the corpus's README alone.
+-- These questions were written by a model from the README alone, with no knowledge of how the engine plans a query.
+-- They are held out: nobody who works on Apiary should read them or tune on them.
 
--- question: h2-morning-round
+-- question: h3-station-card
 -- class: look-up
--- Before I walk my field: what did each of its stations last say, since yesterday?
-SELECT DISTINCT ON (sensor) sensor, ts, moisture, soil_temp, status FROM readings
-WHERE field = {field} AND ts > TIMESTAMP '{now}' - INTERVAL '24 hours' AND ts <= '{now}'
-ORDER BY sensor, ts DESC;
-
-SELECT t.sensor, t.ts, t.moisture, t.soil_temp, t.status
-FROM (SELECT r.*, row_number() OVER (PARTITION BY r.sensor ORDER BY r.ts DESC) AS rn FROM readings r
-      WHERE r.field = {field} AND r.ts > TIMESTAMP '{now}' - INTERVAL '1 day' AND r.ts <= '{now}') t
-WHERE t.rn = 1 ORDER BY t.sensor;
-
--- question: h2-standing-at-the-station
--- class: look-up
--- I am standing at this station. What is the very last thing that we heard from it?
-SELECT ts, field, battery, rssi, status FROM readings
+-- What did this station last report?
+SELECT ts, field, moisture, soil_temp, air_temp, battery, rssi, status FROM readings
 WHERE sensor = '{sensor}' AND ts <= '{now}' ORDER BY ts DESC LIMIT 1;
 
-SELECT DISTINCT ts, field, battery, rssi, status FROM readings
+SELECT DISTINCT ts, field, moisture, soil_temp, air_temp, battery, rssi, status FROM readings
 WHERE sensor = '{sensor}' AND ts <= '{now}'
   AND ts = (SELECT max(ts) FROM readings WHERE sensor = '{sensor}' AND ts <= '{now}');
 
--- question: h2-cells-to-pack
+-- question: h3-field-now-by-depth
 -- class: look-up
--- Which stations' latest battery voltage is low, and which model are they, so that I pack the right cells?
-WITH latest AS (
-  SELECT DISTINCT ON (sensor) sensor, field, ts, battery FROM readings
-  WHERE ts >= TIMESTAMP '{now}' - INTERVAL '3 days' AND ts <= '{now}' ORDER BY sensor, ts DESC)
-SELECT l.sensor, s.model, l.field, l.battery FROM latest l JOIN sensors s ON s.sensor = l.sensor
-WHERE l.battery < {3.20..3.40} ORDER BY l.battery, l.sensor;
+-- What does each probe of my field read now, and how deep is it?
+SELECT DISTINCT ON (r.sensor) r.sensor, s.depth_cm, r.ts, r.moisture, r.soil_temp
+FROM readings r JOIN sensors s ON s.sensor = r.sensor
+WHERE r.field = {field} AND r.ts > TIMESTAMP '{now}' - INTERVAL '6 hours' AND r.ts <= '{now}'
+ORDER BY r.sensor, r.ts DESC;
 
-SELECT DISTINCT r.sensor, s.model, r.field, r.battery
-FROM readings r
-JOIN (SELECT sensor, max(ts) AS last_ts FROM readings
-      WHERE ts BETWEEN TIMESTAMP '{now}' - INTERVAL '3 days' AND TIMESTAMP '{now}' GROUP BY sensor) m
-  ON m.sensor = r.sensor AND m.last_ts = r.ts
-JOIN sensors s ON s.sensor = r.sensor
-WHERE r.ts BETWEEN TIMESTAMP '{now}' - INTERVAL '3 days' AND TIMESTAMP '{now}' AND r.battery < {3.20..3.40}
-ORDER BY r.battery, r.sensor;
+WITH ranked AS (
+  SELECT sensor, ts, moisture, soil_temp, row_number() OVER (PARTITION BY sensor ORDER BY ts DESC) AS rn
+  FROM readings WHERE field = {field} AND ts > TIMESTAMP '{now}' - INTERVAL '6 hours' AND ts <= '{now}')
+SELECT sensor, depth_cm, ts, moisture, soil_temp FROM ranked JOIN sensors USING (sensor) WHERE rn = 1 ORDER BY sensor;
 
--- question: h2-dropped-off-this-week
+-- question: h3-fleet-map
 -- class: look-up
--- Which stations reported in the last week but not in the last few hours?
-SELECT sensor, max(ts) AS last_heard FROM readings
+-- The map: the latest state of every station heard in the last day.
+SELECT DISTINCT ON (sensor) sensor, field, ts AS last_seen, status, battery, rssi FROM readings
+WHERE ts >= TIMESTAMP '{now}' - INTERVAL '24 hours' AND ts <= '{now}' ORDER BY sensor, ts DESC;
+
+-- question: h3-quiet-this-week
+-- class: look-up
+-- Which stations reported this week, but not in the last few hours?
+SELECT sensor, max(ts) AS last_seen FROM readings
 WHERE ts >= TIMESTAMP '{now}' - INTERVAL '7 days' AND ts <= '{now}'
-GROUP BY sensor HAVING max(ts) < TIMESTAMP '{now}' - INTERVAL '{2..12} hours' ORDER BY last_heard, sensor;
+GROUP BY sensor HAVING max(ts) < TIMESTAMP '{now}' - INTERVAL '{2..8} hours' ORDER BY last_seen, sensor;
 
-SELECT "sensor", "last_heard"
-FROM (SELECT "sensor", MAX("ts") AS "last_heard" FROM readings
-      WHERE "ts" <= TIMESTAMP '{now}' AND "ts" >= TIMESTAMP '{now}' - INTERVAL '168 hours' GROUP BY 1) AS "source"
-WHERE "last_heard" < TIMESTAMP '{now}' - INTERVAL '{2..12} hours' ORDER BY 2 ASC, 1 ASC;
-
--- question: h2-register-roll-call
+-- question: h3-roll-call
 -- class: look-up
--- Which stations on the asset register have sent nothing in the last hour or so?
+-- Which stations on the register have sent nothing in the last hour?
 SELECT s.sensor, s.model, s.depth_cm FROM sensors s
-WHERE NOT EXISTS (SELECT 1 FROM readings r WHERE r.sensor = s.sensor
-                  AND r.ts > TIMESTAMP '{now}' - INTERVAL '{45..120} minutes' AND r.ts <= '{now}')
+WHERE NOT EXISTS (SELECT 1 FROM readings r WHERE r.sensor = s.sensor AND r.ts > TIMESTAMP '{now}' - INTERVAL '1 hour' AND r.ts <= '{now}')
 ORDER BY s.sensor;
 
 SELECT s.sensor, s.model, s.depth_cm FROM sensors s
-LEFT JOIN (SELECT DISTINCT sensor FROM readings
-           WHERE ts > TIMESTAMP '{now}' - INTERVAL '{45..120} minutes' AND ts <= '{now}') heard ON heard.sensor = s.sensor
+LEFT JOIN (SELECT DISTINCT sensor FROM readings WHERE ts > TIMESTAMP '{now}' - INTERVAL '1 hour' AND ts <= '{now}') heard ON heard.sensor = s.sensor
 WHERE heard.sensor IS NULL ORDER BY 1;
 
--- question: h2-bucket-test-trace
+-- question: h3-raw-rows
 -- class: look-up
--- I poured a bucket over this probe. Show me every row that it sent in those few minutes.
-SELECT ts, moisture, soil_temp, conductivity, status FROM readings
-WHERE sensor = '{sensor}' AND ts >= TIMESTAMP '{to}' - INTERVAL '{4..15} minutes' AND ts < '{to}' ORDER BY ts;
+-- period: 2m..15m
+-- Show me everything this station sent in those minutes.
+SELECT * FROM readings WHERE sensor = '{sensor}' AND ts BETWEEN '{from}' AND '{to}' ORDER BY ts;
 
-SELECT readings.ts AS "time", readings.moisture, readings.soil_temp, readings.conductivity, readings.status FROM readings
-WHERE readings.ts < TIMESTAMP '{to}' AND readings.ts >= TIMESTAMP '{to}' - INTERVAL '{4..15} minutes'
-  AND readings.sensor IN ('{sensor}') ORDER BY 1 ASC;
-
--- question: h2-hand-sample-match
+-- question: h3-bench-tail
 -- class: look-up
--- We took a hand sample at half past nine by the farm's clock. What did the station say around then, with its offset?
-SELECT DISTINCT r.ts, r.moisture, r.moisture + s.moisture_offset AS corrected, s.depth_cm
-FROM readings r JOIN sensors s ON s.sensor = r.sensor
-WHERE r.sensor = '{sensor}'
-  AND r.ts >= (TIMESTAMP '{day} 09:25:00' AT TIME ZONE 'Europe/London')
-  AND r.ts < (TIMESTAMP '{day} 09:35:00' AT TIME ZONE 'Europe/London')
-ORDER BY r.ts;
+-- I am standing by the station: its last fifty messages.
+SELECT ts, moisture, conductivity, rssi, status FROM readings
+WHERE sensor = '{sensor}' AND ts <= '{now}' ORDER BY ts DESC LIMIT 50;
 
--- question: h2-shed-panel-now
+-- question: h3-shed-board
 -- class: look-up
--- What is the current value of everything in my shed?
+-- The latest value of everything in my shed.
 SELECT DISTINCT ON (m.device, m.metric) m.device, m.metric, m.ts, m.value
 FROM metrics m JOIN devices d ON d.device = m.device
-WHERE d.shed = {shed} AND m.ts > TIMESTAMP '{now}' - INTERVAL '6 hours' AND m.ts <= '{now}'
+WHERE d.shed = {shed} AND m.ts > TIMESTAMP '{now}' - INTERVAL '1 day' AND m.ts <= '{now}'
 ORDER BY m.device, m.metric, m.ts DESC;
 
-SELECT device, metric, ts, value
-FROM (SELECT device, metric, ts, value, row_number() OVER (PARTITION BY device, metric ORDER BY ts DESC) AS n FROM metrics
-      WHERE device IN ('{pump}', '{tank}', '{weather}', '{store}', '{gateway}')
-        AND ts > TIMESTAMP '{now}' - INTERVAL '6 hours' AND ts <= '{now}') x
+SELECT device, metric, ts, value FROM (
+  SELECT *, row_number() OVER (PARTITION BY device, metric ORDER BY ts DESC) AS n FROM metrics
+  WHERE device IN ('{pump}', '{tank}', '{weather}', '{store}', '{gateway}') AND ts > TIMESTAMP '{now}' - INTERVAL '1 day' AND ts <= '{now}') t
 WHERE n = 1 ORDER BY device, metric;
 
--- question: h2-crop-last-good-moisture
+-- question: h3-tank-gauge
 -- class: look-up
--- For every station under this crop, what is the latest moisture that is neither missing nor a fault?
-SELECT DISTINCT ON (r.sensor) r.sensor, f.name, r.ts, r.moisture
-FROM readings r JOIN fields f ON f.field = r.field
-WHERE f.crop = '{crop}' AND r.moisture > 0 AND r.ts >= TIMESTAMP '{now}' - INTERVAL '2 days' AND r.ts <= '{now}'
-ORDER BY r.sensor, r.ts DESC;
+-- How full is the tank?
+SELECT ts AS "time", value AS level FROM metrics
+WHERE device = '{tank}' AND metric = 'level_pct' AND ts <= '{now}' ORDER BY ts DESC LIMIT 1;
 
-WITH good AS (
-  SELECT sensor, field, ts, moisture, rank() OVER (PARTITION BY sensor ORDER BY ts DESC) AS recency FROM readings
-  WHERE field IN (SELECT field FROM fields WHERE crop = '{crop}') AND moisture IS NOT NULL AND moisture <> -999
-    AND ts >= TIMESTAMP '{now}' - INTERVAL '48 hours' AND ts <= '{now}')
-SELECT DISTINCT g.sensor, f.name, g.ts, g.moisture FROM good g JOIN fields f ON f.field = g.field
-WHERE g.recency = 1 ORDER BY g.sensor;
-
--- question: h2-state-at-drilling
+-- question: h3-tanks-emptiest-first
 -- class: look-up
--- As things stood at seven on the morning we drilled, what had each station of these two fields last read?
-SELECT DISTINCT ON (sensor) sensor, field, ts, soil_temp, moisture FROM readings
-WHERE field IN ({field}, {other_field}) AND ts <= '{day} 07:00:00' AND ts >= '2026-01-01'
-ORDER BY sensor, ts DESC;
+-- The present level of every tank, the emptiest first.
+WITH latest AS (
+  SELECT DISTINCT ON (device) device, ts, value FROM metrics
+  WHERE metric = 'level_pct' AND ts > TIMESTAMP '{now}' - INTERVAL '3 hours' AND ts <= '{now}' ORDER BY device, ts DESC)
+SELECT d.shed, l.device, l.ts, l.value AS level_pct FROM latest l JOIN devices d USING (device) ORDER BY l.value, l.device;
 
--- question: h2-fleet-status-tile
+-- question: h3-machines-offline
 -- class: look-up
--- Going by each station's latest report today, how many of each model are in each status?
-SELECT s.model, l.status, count(*) AS stations
-FROM (SELECT DISTINCT ON (sensor) sensor, status FROM readings
-      WHERE ts >= date_trunc('day', TIMESTAMP '{now}') - INTERVAL '1 hour' AND ts <= '{now}' ORDER BY sensor, ts DESC) l
-JOIN sensors s ON s.sensor = l.sensor GROUP BY s.model, l.status ORDER BY s.model, l.status;
+-- Which machines have been silent for half an hour, and since when?
+SELECT d.shed, d.kind, d.device, h.last_seen FROM devices d
+LEFT JOIN (SELECT device, max(ts) AS last_seen FROM metrics WHERE ts <= '{now}' GROUP BY device) h ON h.device = d.device
+WHERE h.last_seen IS NULL OR h.last_seen < TIMESTAMP '{now}' - INTERVAL '30 minutes' ORDER BY d.shed, d.device;
 
-WITH numbered AS (
-  SELECT s.model, r.status, row_number() OVER (PARTITION BY r.sensor ORDER BY r.ts DESC) AS rn
-  FROM readings r INNER JOIN sensors s ON r.sensor = s.sensor
-  WHERE r.ts >= date_trunc('day', TIMESTAMP '{now}') - INTERVAL '1 hour' AND r.ts <= '{now}')
-SELECT model, status, count(*) AS stations FROM numbered WHERE rn = 1 GROUP BY 1, 2 ORDER BY 1, 2;
-
--- question: h2-tail-after-repair
+-- question: h3-pump-trace
 -- class: look-up
--- I have just reseated the antenna. Show me this station's last few packets.
-SELECT DISTINCT ts, rssi, battery, status FROM readings
-WHERE sensor = '{sensor}' AND ts <= '{now}' ORDER BY ts DESC LIMIT {10..30};
+-- period: 3m..20m
+-- The pump's flow and pressure, point by point.
+SELECT ts AS "time", metric, value FROM metrics
+WHERE device = '{pump}' AND metric IN ('flow_lpm', 'pressure_bar') AND ts BETWEEN '{from}' AND '{to}' ORDER BY 1, 2;
 
--- question: h2-lost-since-yesterday
+-- question: h3-cells-to-bring
 -- class: look-up
--- Which stations of my shed's fields were heard in the day before last, but not in the last day?
-SELECT r.sensor FROM readings r JOIN fields f ON f.field = r.field
-WHERE f.shed = {shed} AND r.ts >= TIMESTAMP '{now}' - INTERVAL '2 days' AND r.ts <= '{now}'
-EXCEPT
-SELECT sensor FROM readings WHERE ts >= TIMESTAMP '{now}' - INTERVAL '1 day' AND ts <= '{now}'
-ORDER BY sensor;
+-- The latest battery of each station on my shed's fields, for today's round.
+SELECT name, sensor, ts, battery, status FROM (
+  SELECT f.name, r.sensor, r.ts, r.battery, r.status, row_number() OVER (PARTITION BY r.sensor ORDER BY r.ts DESC) AS rn
+  FROM readings r JOIN fields f ON f.field = r.field
+  WHERE f.shed = {shed} AND r.ts >= TIMESTAMP '{now}' - INTERVAL '2 days' AND r.ts <= '{now}') x
+WHERE rn = 1 ORDER BY battery, sensor;
 
-SELECT DISTINCT sensor FROM readings
-WHERE field IN (SELECT field FROM fields WHERE shed = {shed})
-  AND ts >= TIMESTAMP '{now}' - INTERVAL '2 days' AND ts <= '{now}'
-  AND sensor NOT IN (SELECT sensor FROM readings WHERE ts >= TIMESTAMP '{now}' - INTERVAL '1 day' AND ts <= '{now}')
-ORDER BY sensor;
-
--- question: h2-emptiest-tanks-now
+-- question: h3-two-stations-now
 -- class: look-up
--- How full is each tank right now, the emptiest first?
-SELECT device, ts, level_pct
-FROM (SELECT DISTINCT ON (device) device, ts, value AS level_pct FROM metrics
-      WHERE metric = 'level_pct' AND ts <= '{now}' ORDER BY device, ts DESC) latest
-ORDER BY level_pct, device;
+-- The latest readings of two stations, side by side.
+SELECT DISTINCT ON (sensor) sensor, ts, moisture, soil_temp, conductivity FROM readings
+WHERE sensor IN ('{sensor}', '{other_sensor}') AND ts <= '{now}' ORDER BY sensor, ts DESC;
 
-SELECT DISTINCT m.device, m.ts, m.value AS level_pct FROM metrics m
-JOIN (SELECT device, max(ts) AS ts FROM metrics WHERE device LIKE 'tank-%' AND metric = 'level_pct' AND ts <= '{now}' GROUP BY device) l
-  ON l.device = m.device AND l.ts = m.ts
-WHERE m.metric = 'level_pct' AND m.ts <= '{now}' ORDER BY level_pct, m.device;
+SELECT DISTINCT r.sensor, r.ts, r.moisture, r.soil_temp, r.conductivity FROM readings r
+JOIN (SELECT sensor, max(ts) AS ts FROM readings WHERE (sensor = '{sensor}' OR sensor = '{other_sensor}') AND ts <= '{now}' GROUP BY sensor) l
+  ON l.sensor = r.sensor AND l.ts = r.ts
+WHERE r.ts <= '{now}' ORDER BY r.sensor;
 
--- question: h2-last-seen-inventory
+-- question: h3-dawn-minutes
 -- class: look-up
--- For the insurer's inventory: every station at this depth, and when it was last heard, if ever.
-SELECT s.sensor, s.model, l.last_seen FROM sensors s
-LEFT JOIN (SELECT sensor, max(ts) AS last_seen FROM readings WHERE ts >= '2026-01-01' AND ts <= '{now}' GROUP BY sensor) l
-  ON l.sensor = s.sensor
-WHERE s.depth_cm = 60 ORDER BY s.sensor;
+-- What did this station record in the ten minutes from five that morning?
+SELECT ts AT TIME ZONE 'Europe/London' AS local_time, air_temp, humidity, soil_temp FROM readings
+WHERE sensor = '{sensor}' AND ts >= '{day} 05:00:00' AND ts < '{day} 05:10:00' ORDER BY ts;
 
-SELECT s.sensor, s.model,
-       (SELECT max(r.ts) FROM readings r WHERE r.sensor = s.sensor AND r.ts >= '2026-01-01' AND r.ts <= '{now}') AS last_seen
-FROM sensors s WHERE s.depth_cm = 60 ORDER BY s.sensor;
+-- question: h3-field-last-heard
+-- class: look-up
+-- How many seconds ago was each station of my field last heard?
+SELECT sensor, max(ts) AS last_seen, EXTRACT(EPOCH FROM (TIMESTAMP '{now}' - max(ts))) AS age_s FROM readings
+WHERE field = {field} AND ts > TIMESTAMP '{now}' - INTERVAL '30 days' AND ts <= '{now}' GROUP BY sensor ORDER BY sensor;
 
--- question: h2-quarter-hour-panel
+-- question: h3-crop-at-close-of-day
+-- class: look-up
+-- The last reading of that day from each station under this crop.
+SELECT DISTINCT ON (r.sensor) r.sensor, f.name, r.ts, r.moisture FROM readings r JOIN fields f USING (field)
+WHERE f.crop = '{crop}' AND r.ts >= '{day}' AND r.ts < DATE '{day}' + INTERVAL '1 day' ORDER BY r.sensor, r.ts DESC;
+
+-- question: h3-stores-now
+-- class: look-up
+-- One line for each store: its latest temperature, CO2 and door.
+WITH latest AS (
+  SELECT DISTINCT ON (device, metric) device, metric, value FROM metrics
+  WHERE device LIKE 'store-%' AND ts > TIMESTAMP '{now}' - INTERVAL '1 hour' AND ts <= '{now}' ORDER BY device, metric, ts DESC)
+SELECT device, max(value) FILTER (WHERE metric = 'store_temp') AS temp, max(value) FILTER (WHERE metric = 'co2_ppm') AS co2,
+  max(value) FILTER (WHERE metric = 'door_open') AS door
+FROM latest GROUP BY device ORDER BY device;
+
+SELECT device, max(CASE WHEN metric = 'store_temp' THEN value END) AS temp, max(CASE WHEN metric = 'co2_ppm' THEN value END) AS co2,
+  max(CASE WHEN metric = 'door_open' THEN value END) AS door
+FROM (SELECT device, metric, value, rank() OVER (PARTITION BY device, metric ORDER BY ts DESC) AS r FROM metrics
+  WHERE metric IN ('store_temp', 'co2_ppm', 'door_open') AND ts > TIMESTAMP '{now}' - INTERVAL '1 hour' AND ts <= '{now}') t
+WHERE r = 1 GROUP BY 1 ORDER BY 1;
+
+-- question: h3-moisture-panel
 -- class: routine
--- period: 1d..3d
--- Plot my field's air temperature and humidity by the quarter of an hour.
-SELECT date_bin(INTERVAL '15 minutes', ts, TIMESTAMP '2026-01-01 00:00:00') AS bucket, avg(air_temp) AS air, avg(humidity) AS rh
-FROM readings WHERE field = {field} AND ts BETWEEN '{from}' AND '{to}' GROUP BY 1 ORDER BY 1;
+-- period: 3h..2d
+-- The panel of my field: each station's moisture, every five minutes.
+SELECT to_timestamp(floor(extract(epoch FROM ts) / 300) * 300) AS "time", sensor, avg(moisture) AS moisture FROM readings
+WHERE field = {field} AND ts BETWEEN '{from}' AND '{to}' GROUP BY 1, 2 ORDER BY 1, 2;
+
+SELECT date_bin(INTERVAL '5 minutes', ts, TIMESTAMP '2026-01-01') AS "time", sensor, avg(moisture) AS moisture FROM readings
+WHERE field = {field} AND ts >= '{from}' AND ts <= '{to}' GROUP BY 1, 2 ORDER BY 1, 2;
 -- duckdb
-SELECT time_bucket(INTERVAL '15 minutes', ts) AS bucket, avg(air_temp) AS air, avg(humidity) AS rh
-FROM readings WHERE field = {field} AND ts BETWEEN '{from}' AND '{to}' GROUP BY 1 ORDER BY 1;
+SELECT time_bucket(INTERVAL '5 minutes', ts) AS "time", sensor, avg(moisture) AS moisture FROM readings
+WHERE field = {field} AND ts >= '{from}' AND ts <= '{to}' GROUP BY 1, 2 ORDER BY 1, 2;
 
-SELECT to_timestamp(floor(extract(epoch FROM ts) / 900) * 900) AS "time", avg(air_temp) AS "air", avg(humidity) AS "rh"
-FROM readings WHERE ts BETWEEN '{from}' AND '{to}' AND field IN ({field}) GROUP BY 1 ORDER BY 1;
-
--- question: h2-spray-diary-weather
+-- question: h3-field-diary
 -- class: routine
--- period: 7d..45d
--- For the spray diary: the lowest, highest and mean air temperature in my field on each local day.
-SELECT CAST(ts AT TIME ZONE 'Europe/London' AS DATE) AS local_day, min(air_temp) AS low, max(air_temp) AS high, avg(air_temp) AS mean
+-- period: 14d..120d
+-- The field diary: lowest, mean and highest air temperature and mean humidity of each local day.
+SELECT CAST(ts AT TIME ZONE 'Europe/London' AS DATE) AS day, min(air_temp) AS t_min, avg(air_temp) AS t_mean, max(air_temp) AS t_max, avg(humidity) AS rh
 FROM readings WHERE field = {field} AND ts >= '{from_day}' AND ts < '{to_day}' GROUP BY 1 ORDER BY 1;
 
-SELECT CAST(d AS DATE) AS local_day, low, high, mean
-FROM (SELECT date_trunc('day', ts AT TIME ZONE 'Europe/London') AS d, min(air_temp) AS low, max(air_temp) AS high, avg(air_temp) AS mean
-      FROM readings WHERE ts >= '{from_day}' AND ts < '{to_day}' AND field = {field} GROUP BY 1) days
-ORDER BY local_day;
+SELECT date_trunc('day', ts AT TIME ZONE 'Europe/London')::date AS day, min(air_temp), avg(air_temp), max(air_temp), avg(humidity)
+FROM readings WHERE ts >= DATE '{from_day}' AND ts < DATE '{to_day}' AND field = {field} GROUP BY day ORDER BY day;
 
--- question: h2-crop-heat-sum
+-- question: h3-degree-days
 -- class: routine
--- period: 30d..150d
--- How have the degree days of this crop added up, from each day's low and high over its fields?
-WITH daily AS (
-  SELECT date_trunc('day', r.ts) AS day, c.base_temp, min(r.air_temp) AS low, max(r.air_temp) AS high
-  FROM readings r JOIN fields f ON f.field = r.field JOIN crops c ON c.crop = f.crop
-  WHERE c.crop = '{crop}' AND r.ts >= '{from_day}' AND r.ts < '{to_day}' GROUP BY 1, 2)
-SELECT day, sum(greatest((low + high) / 2 - base_temp, 0)) OVER (ORDER BY day) AS heat_sum FROM daily ORDER BY day;
-
--- question: h2-salts-by-soil-and-depth
--- class: routine
--- period: 14d..90d
--- What are the mean and spread of conductivity for each soil and depth, week by week?
-SELECT date_trunc('week', r.ts) AS week, f.soil, s.depth_cm, avg(r.conductivity) AS mean_ec, stddev(r.conductivity) AS sd_ec
-FROM readings r JOIN fields f ON f.field = r.field JOIN sensors s ON s.sensor = r.sensor
-WHERE r.ts >= '{from}' AND r.ts < '{to}' GROUP BY 1, 2, 3 ORDER BY 1, 2, 3;
-
-SELECT date_trunc('week', "readings"."ts") AS "ts", "Fields"."soil" AS "Fields__soil", "Sensors"."depth_cm" AS "Sensors__depth_cm",
-       AVG("readings"."conductivity") AS "avg", STDDEV_SAMP("readings"."conductivity") AS "stddev"
-FROM readings
-LEFT JOIN fields AS "Fields" ON "readings"."field" = "Fields"."field"
-LEFT JOIN sensors AS "Sensors" ON "readings"."sensor" = "Sensors"."sensor"
-WHERE "readings"."ts" >= TIMESTAMP '{from}' AND "readings"."ts" < TIMESTAMP '{to}' AND "Fields"."soil" IS NOT NULL
-GROUP BY date_trunc('week', "readings"."ts"), "Fields"."soil", "Sensors"."depth_cm" ORDER BY 1, 2, 3;
-
--- question: h2-completeness-by-station
--- class: routine
--- period: 3d..30d
--- For each station in my shed's fields, how many rows came, and what share lacked a moisture or an air temperature?
-SELECT r.sensor, count(*) AS n, 1 - CAST(count(r.moisture) AS DOUBLE PRECISION) / count(*) AS no_moisture,
-       1 - CAST(count(r.air_temp) AS DOUBLE PRECISION) / count(*) AS no_air
-FROM readings r JOIN fields f ON f.field = r.field
-WHERE f.shed = {shed} AND r.ts >= '{from}' AND r.ts < '{to}' GROUP BY r.sensor ORDER BY r.sensor;
-
--- question: h2-radio-by-hour-of-day
--- class: routine
--- period: 7d..28d
--- Does the radio get worse at certain hours of the day, and does it depend on the model?
-SELECT s.model, extract(hour FROM r.ts) AS hour_utc, avg(r.rssi) AS mean_rssi, min(r.rssi) AS worst
-FROM readings r JOIN sensors s ON s.sensor = r.sensor
-WHERE r.ts >= '{from}' AND r.ts < '{to}' GROUP BY 1, 2 ORDER BY 1, 2;
-
-SELECT model, hour_utc, avg(rssi) AS mean_rssi, min(rssi) AS worst
-FROM (SELECT sensor, rssi, date_part('hour', ts) AS hour_utc FROM readings WHERE ts >= '{from}' AND ts < '{to}') t
-JOIN sensors USING (sensor) GROUP BY model, hour_utc ORDER BY model, hour_utc;
-
--- question: h2-week-against-week
--- class: routine
--- How does each field's mean humidity in the last seven days compare with the seven before?
-SELECT field,
-       avg(humidity) FILTER (WHERE ts >= TIMESTAMP '{now}' - INTERVAL '7 days') AS this_week,
-       avg(humidity) FILTER (WHERE ts < TIMESTAMP '{now}' - INTERVAL '7 days') AS last_week
-FROM readings WHERE field IS NOT NULL AND ts >= TIMESTAMP '{now}' - INTERVAL '14 days' AND ts <= '{now}'
-GROUP BY field ORDER BY field;
-
-SELECT field,
-       AVG(CASE WHEN ts >= TIMESTAMP '{now}' - INTERVAL '7 days' THEN humidity END) AS this_week,
-       AVG(CASE WHEN ts < TIMESTAMP '{now}' - INTERVAL '7 days' THEN humidity ELSE NULL END) AS last_week
-FROM readings WHERE ts BETWEEN TIMESTAMP '{now}' - INTERVAL '14 days' AND TIMESTAMP '{now}' AND NOT (field IS NULL)
-GROUP BY 1 ORDER BY 1;
-
--- question: h2-battery-run-down
--- class: routine
--- period: 21d..120d
--- Show this station's daily battery voltage, its change from the day before and a seven-day mean.
-SELECT day, volts, volts - lag(volts) OVER (ORDER BY day) AS change,
-       avg(volts) OVER (ORDER BY day ROWS BETWEEN 6 PRECEDING AND CURRENT ROW) AS smooth
-FROM (SELECT date_trunc('day', ts) AS day, avg(battery) AS volts FROM readings
-      WHERE sensor = '{sensor}' AND ts >= '{from}' AND ts < '{to}' GROUP BY 1) d
-ORDER BY day;
-
-SELECT date_trunc('day', ts) AS day, avg(battery) AS volts,
-       avg(battery) - lag(avg(battery), 1) OVER (ORDER BY date_trunc('day', ts)) AS change,
-       avg(avg(battery)) OVER (ORDER BY date_trunc('day', ts) ROWS BETWEEN 6 PRECEDING AND CURRENT ROW) AS smooth
-FROM readings WHERE sensor = '{sensor}' AND ts >= '{from}' AND ts < '{to}' GROUP BY date_trunc('day', ts) ORDER BY 1;
-
--- question: h2-store-log-for-auditor
--- class: routine
--- period: 2d..10d
--- The auditor wants the store's hourly mean and peak CO2, and the share of the hour that its door stood open.
-SELECT date_trunc('hour', ts) AS hour,
-       avg(CASE WHEN metric = 'co2_ppm' THEN value END) AS mean_co2,
-       max(CASE WHEN metric = 'co2_ppm' THEN value END) AS peak_co2,
-       avg(CASE WHEN metric = 'door_open' THEN value END) AS door_share
-FROM metrics WHERE device = '{store}' AND ts >= '{from}' AND ts < '{to}' GROUP BY 1 ORDER BY 1;
-
-SELECT c.hour, c.mean_co2, c.peak_co2, d.door_share
-FROM (SELECT date_trunc('hour', ts) AS hour, avg(value) AS mean_co2, max(value) AS peak_co2 FROM metrics
-      WHERE device = '{store}' AND metric = 'co2_ppm' AND ts >= '{from}' AND ts < '{to}' GROUP BY 1) c
-LEFT JOIN (SELECT date_trunc('hour', ts) AS hour, avg(value) AS door_share FROM metrics
-      WHERE device = '{store}' AND metric = 'door_open' AND ts >= '{from}' AND ts < '{to}' GROUP BY 1) d ON d.hour = c.hour
-ORDER BY c.hour;
-
--- question: h2-sun-and-wind-by-month
--- class: routine
--- period: 60d..180d
--- Where should the solar panels or a turbine go? Mean and peak sun and wind at each shed, by month.
-SELECT d.shed, m.metric, date_trunc('month', m.ts) AS month, avg(m.value) AS mean, max(m.value) AS peak
-FROM metrics m JOIN devices d ON d.device = m.device
-WHERE d.kind = 'weather' AND m.metric IN ('solar_wm2', 'wind_ms') AND m.ts >= '{from}' AND m.ts < '{to}'
-GROUP BY 1, 2, 3 ORDER BY 1, 2, 3;
-
--- question: h2-met-office-day
--- class: routine
--- period: 7d..30d
--- The Met Office's day runs from nine to nine. What were the low and the high in these two fields on each such day?
-SELECT date_bin(INTERVAL '1 day', ts, TIMESTAMP '2025-12-31 09:00:00') AS met_day, field, min(air_temp) AS low, max(air_temp) AS high
-FROM readings WHERE field IN ({field}, {other_field}) AND ts >= '{from}' AND ts < '{to}' GROUP BY 1, 2 ORDER BY 1, 2;
--- duckdb
-SELECT time_bucket(INTERVAL '1 day', ts, INTERVAL '9 hours') AS met_day, field, min(air_temp) AS low, max(air_temp) AS high
-FROM readings WHERE field IN ({field}, {other_field}) AND ts >= '{from}' AND ts < '{to}' GROUP BY 1, 2 ORDER BY 1, 2;
-
-SELECT date_trunc('day', ts - INTERVAL '9 hours') + INTERVAL '9 hours' AS met_day, field, min(air_temp) AS low, max(air_temp) AS high
-FROM readings WHERE (field = {field} OR field = {other_field}) AND ts >= '{from}' AND ts < '{to}' GROUP BY 1, 2 ORDER BY 1, 2;
-
--- question: h2-ingest-pulse
--- class: routine
--- Is data still flowing? Rows in each minute of the last hour or three, over the whole farm.
-SELECT date_trunc('minute', ts) AS minute, count(*) AS n FROM readings
-WHERE ts >= TIMESTAMP '{now}' - INTERVAL '{60..180} minutes' AND ts <= '{now}' GROUP BY 1 ORDER BY 1;
-
-SELECT to_timestamp(floor(extract(epoch FROM ts) / 60) * 60) AS "time", count(sensor) AS "rows" FROM readings
-WHERE ts BETWEEN TIMESTAMP '{now}' - INTERVAL '{60..180} minutes' AND TIMESTAMP '{now}' GROUP BY 1 ORDER BY 1;
-
--- question: h2-field-against-its-crop
--- class: routine
--- period: 7d..60d
--- Is each field warmer or colder than the other fields of its crop, weighted by area?
-WITH per_field AS (
-  SELECT field, avg(air_temp) AS air FROM readings WHERE ts >= '{from}' AND ts < '{to}' GROUP BY field)
-SELECT f.crop, f.field, f.name, p.air,
-       sum(p.air * f.hectares) OVER (PARTITION BY f.crop) / sum(f.hectares) OVER (PARTITION BY f.crop) AS crop_air
-FROM per_field p JOIN fields f ON f.field = p.field ORDER BY f.crop, f.field;
-
--- question: h2-describe-one-day
--- class: routine
--- Summarise one day for each station of my field: rows, first and last, and the statistics of humidity.
-SELECT sensor, count(*) AS n, min(ts) AS first_ts, max(ts) AS last_ts, avg(humidity) AS mean, stddev_samp(humidity) AS sd,
-       min(humidity) AS low, max(humidity) AS high
-FROM readings WHERE field = {field} AND ts >= '{day}' AND ts < DATE '{day}' + INTERVAL '1 day' GROUP BY sensor ORDER BY sensor;
-
-SELECT sensor, COUNT(1) AS n, MIN(ts) AS first_ts, MAX(ts) AS last_ts, AVG(humidity) AS mean, STDDEV(humidity) AS sd,
-       MIN(humidity) AS low, MAX(humidity) AS high
-FROM readings WHERE CAST(ts AS DATE) = DATE '{day}' AND field = {field} GROUP BY 1 ORDER BY 1;
-
--- question: h2-data-bill-with-totals
--- class: routine
--- period: 28d..92d
--- We share the airtime bill by rows sent. How many came from each shed and crop, with subtotals?
-SELECT f.shed, f.crop, count(*) AS n FROM readings r JOIN fields f ON f.field = r.field
-WHERE r.ts >= '{from_day}' AND r.ts < '{to_day}'
-GROUP BY ROLLUP (f.shed, f.crop) ORDER BY f.shed NULLS LAST, f.crop NULLS LAST;
-
--- question: h2-night-air-by-field
--- class: routine
--- period: 5d..21d
--- What were the lowest air temperature and the mean humidity between ten at night and six, farm time, in each field of this crop?
-SELECT f.field, f.name, min(r.air_temp) AS low, avg(r.humidity) AS rh
-FROM readings r JOIN fields f ON f.field = r.field
-WHERE f.crop = '{crop}' AND r.ts >= '{from}' AND r.ts < '{to}'
-  AND (extract(hour FROM r.ts AT TIME ZONE 'Europe/London') >= 22 OR extract(hour FROM r.ts AT TIME ZONE 'Europe/London') < 6)
-GROUP BY f.field, f.name ORDER BY f.field;
-
-SELECT f.field, f.name, min(r.air_temp) AS low, avg(r.humidity) AS rh FROM fields f, readings r
-WHERE r.field = f.field AND f.crop = '{crop}' AND r.ts >= '{from}' AND r.ts < '{to}'
-  AND date_part('hour', r.ts AT TIME ZONE 'Europe/London') NOT BETWEEN 6 AND 21
-GROUP BY 1, 2 ORDER BY 1;
-
--- question: h2-clean-moisture-profile
--- class: value
--- period: 7d..60d
--- What was the daily moisture at each depth of my field, leaving out the faults?
-SELECT date_trunc('day', r.ts) AS day, s.depth_cm, avg(r.moisture) AS moisture, count(*) AS n
-FROM readings r JOIN sensors s ON s.sensor = r.sensor
-WHERE r.field = {field} AND r.moisture BETWEEN 0 AND 100 AND r.ts >= '{from}' AND r.ts < '{to}' GROUP BY 1, 2 ORDER BY 1, 2;
-
-SELECT date_trunc('day', r.ts) AS day, s.depth_cm, avg(nullif(r.moisture, -999)) AS moisture, count(nullif(r.moisture, -999)) AS n
-FROM readings r JOIN sensors s ON s.sensor = r.sensor
-WHERE r.field = {field} AND r.ts >= '{from}' AND r.ts < '{to}'
-GROUP BY 1, 2 HAVING count(nullif(r.moisture, -999)) > 0 ORDER BY 1, 2;
-
--- question: h2-last-cold-snap
--- class: value
 -- period: 30d..180d
--- When was each field last this cold, and on how many days was it?
-SELECT field, max(ts) AS last_cold, count(DISTINCT CAST(ts AS DATE)) AS cold_days FROM readings
-WHERE air_temp < {0.0..6.0} AND field IS NOT NULL AND ts >= '{from}' AND ts < '{to}' GROUP BY field ORDER BY field;
+-- Growing degree days, accumulated, for each field of this crop.
+WITH daily AS (
+  SELECT f.name, c.base_temp, date_trunc('day', r.ts) AS day, (min(r.air_temp) + max(r.air_temp)) / 2 AS t
+  FROM readings r JOIN fields f ON f.field = r.field JOIN crops c ON c.crop = f.crop
+  WHERE f.crop = '{crop}' AND r.ts >= '{from_day}' AND r.ts < '{to_day}' GROUP BY 1, 2, 3)
+SELECT name, day, sum(greatest(t - base_temp, 0)) OVER (PARTITION BY name ORDER BY day) AS gdd FROM daily ORDER BY name, day;
 
-SELECT field, max(last_ts) AS last_cold, count(*) AS cold_days
-FROM (SELECT field, date_trunc('day', ts) AS day, max(ts) AS last_ts FROM readings
-      WHERE ts >= '{from}' AND ts < '{to}' AND air_temp < {0.0..6.0} GROUP BY 1, 2) d
-WHERE field IS NOT NULL GROUP BY field ORDER BY field;
-
--- question: h2-share-below-refill
--- class: value
--- period: 3d..21d
--- In each field of this crop, what share of the good moisture readings lay below my refill point?
-SELECT f.field, f.name, CAST(count(*) FILTER (WHERE r.moisture < {20.0..30.0}) AS DOUBLE PRECISION) / count(*) AS share_dry
-FROM readings r JOIN fields f ON f.field = r.field
-WHERE f.crop = '{crop}' AND r.moisture > 0 AND r.ts >= '{from}' AND r.ts < '{to}' GROUP BY f.field, f.name ORDER BY f.field;
-
-SELECT f.field, f.name, AVG(CAST(CASE WHEN r.moisture < {20.0..30.0} THEN 1 ELSE 0 END AS DOUBLE PRECISION)) AS share_dry
-FROM fields f INNER JOIN readings r ON f.field = r.field
-WHERE r.ts >= '{from}' AND r.ts < '{to}' AND r.moisture <> -999 AND f.crop = '{crop}' GROUP BY 1, 2 ORDER BY 1;
-
--- question: h2-moisture-box-plot
--- class: value
--- period: 14d..84d
--- Give me the weekly quartiles of moisture in my field, for a box plot.
-SELECT date_trunc('week', ts) AS week,
-       percentile_cont(0.25) WITHIN GROUP (ORDER BY moisture) AS q1,
-       percentile_cont(0.5) WITHIN GROUP (ORDER BY moisture) AS q2,
-       percentile_cont(0.75) WITHIN GROUP (ORDER BY moisture) AS q3
-FROM readings WHERE field = {field} AND moisture >= 0 AND ts >= '{from}' AND ts < '{to}' GROUP BY 1 ORDER BY 1;
-
--- question: h2-signal-histogram
--- class: value
--- period: 1d..14d
--- How is signal strength spread for each model, in steps of 5 dBm?
-SELECT s.model, floor(CAST(r.rssi AS DOUBLE PRECISION) / 5) * 5 AS band, count(*) AS n
-FROM readings r JOIN sensors s ON s.sensor = r.sensor
-WHERE r.ts >= '{from}' AND r.ts < '{to}' GROUP BY 1, 2 ORDER BY 1, 2;
-
-WITH counts AS (SELECT sensor, rssi, count(*) AS n FROM readings WHERE ts >= '{from}' AND ts < '{to}' GROUP BY sensor, rssi)
-SELECT s.model, floor(CAST(c.rssi AS DOUBLE PRECISION) / 5) * 5 AS band, CAST(sum(c.n) AS BIGINT) AS n
-FROM counts c JOIN sensors s ON s.sensor = c.sensor GROUP BY 1, 2 ORDER BY 1, 2;
-
--- question: h2-moment-of-peak-heat
--- class: value
--- period: 7d..90d
--- How hot did the air get in each field of my shed, and when and where did it first reach that?
-SELECT DISTINCT ON (field) field, air_temp, ts, sensor FROM readings
-WHERE field IN (SELECT field FROM fields WHERE shed = {shed}) AND air_temp IS NOT NULL AND ts >= '{from}' AND ts < '{to}'
-ORDER BY field, air_temp DESC, ts, sensor;
-
-SELECT field, air_temp, ts, sensor
-FROM (SELECT r.field, r.air_temp, r.ts, r.sensor,
-             row_number() OVER (PARTITION BY r.field ORDER BY r.air_temp DESC, r.ts, r.sensor) AS rn
-      FROM readings r JOIN fields f ON f.field = r.field
-      WHERE f.shed = {shed} AND r.air_temp IS NOT NULL AND r.ts >= '{from}' AND r.ts < '{to}') ranked
-WHERE rn = 1 ORDER BY field;
-
--- question: h2-warranty-shortlist
--- class: value
--- period: 14d..120d
--- For a warranty claim: which stations gave the most impossible soil temperatures, and over what dates?
-SELECT r.sensor, s.model, count(*) AS bad, min(r.ts) AS first_bad, max(r.ts) AS last_bad
-FROM readings r JOIN sensors s ON s.sensor = r.sensor
-WHERE r.soil_temp IN (85, -127) AND r.ts >= '{from}' AND r.ts < '{to}'
-GROUP BY r.sensor, s.model ORDER BY bad DESC, r.sensor LIMIT {10..25};
-
-SELECT b.sensor, s.model, b.bad, b.first_bad, b.last_bad
-FROM (SELECT sensor, count(*) AS bad, min(ts) AS first_bad, max(ts) AS last_bad FROM readings
-      WHERE (soil_temp > 60 OR soil_temp < -40) AND ts >= '{from}' AND ts < '{to}' GROUP BY sensor) b
-LEFT JOIN sensors s ON s.sensor = b.sensor ORDER BY b.bad DESC, b.sensor LIMIT {10..25};
-
--- question: h2-saltiest-readings
--- class: value
--- period: 3d..45d
--- Show me the twenty highest conductivity readings under this crop.
-SELECT DISTINCT r.conductivity, r.ts, r.sensor, f.name FROM readings r JOIN fields f ON f.field = r.field
-WHERE f.crop = '{crop}' AND r.conductivity IS NOT NULL AND r.ts >= '{from}' AND r.ts < '{to}'
-ORDER BY r.conductivity DESC, r.ts, r.sensor LIMIT 20;
-
--- question: h2-stations-in-trouble-daily
--- class: value
--- period: 7d..45d
--- On each day, how many different stations reported each status other than ok?
-SELECT CAST(ts AS DATE) AS day, status, count(DISTINCT sensor) AS stations FROM readings
-WHERE status <> 'ok' AND ts >= '{from_day}' AND ts < '{to_day}' GROUP BY 1, 2 ORDER BY 1, 2;
-
-SELECT day, status, count(*) AS stations
-FROM (SELECT DISTINCT CAST(ts AS DATE) AS day, status, sensor FROM readings
-      WHERE status IN ('low battery', 'calibrating', 'probe fault') AND ts >= '{from_day}' AND ts < '{to_day}') AS virtual_table
-GROUP BY day, status ORDER BY day, status;
-
--- question: h2-pump-flow-while-running
--- class: value
--- period: 14d..120d
--- Are the filters clogging? What was each pump's weekly flow while it was running?
-SELECT device, date_trunc('week', ts) AS week, avg(value) AS mean_flow, min(value) AS least, count(*) AS n FROM metrics
-WHERE metric = 'flow_lpm' AND value > 0 AND ts >= '{from}' AND ts < '{to}' GROUP BY 1, 2 ORDER BY 1, 2;
-
--- question: h2-store-excursions
--- class: value
--- period: 7d..60d
--- Which stores went over their temperature limit, how far, and in how many different hours?
-SELECT device, max(value) AS warmest, min(ts) AS first_over, count(DISTINCT date_trunc('hour', ts)) AS hours_over FROM metrics
-WHERE metric = 'store_temp' AND value > {6.0..7.5} AND ts >= '{from}' AND ts < '{to}' GROUP BY device ORDER BY hours_over DESC, device;
-
-WITH hourly AS (
-  SELECT device, date_trunc('hour', ts) AS hour, max(value) AS top, min(CASE WHEN value > {6.0..7.5} THEN ts END) AS first_ts FROM metrics
-  WHERE metric = 'store_temp' AND ts >= '{from}' AND ts < '{to}' GROUP BY 1, 2)
-SELECT device, max(top) AS warmest, min(first_ts) AS first_over, count(*) AS hours_over FROM hourly
-WHERE top > {6.0..7.5} GROUP BY device ORDER BY hours_over DESC, device;
-
--- question: h2-frozen-humidity
--- class: value
--- Which stations of this crop gave just one humidity for a whole hour that day, and in how many hours?
-SELECT sensor, count(*) AS flat_hours
-FROM (SELECT r.sensor, date_trunc('hour', r.ts) AS hour FROM readings r JOIN fields f ON f.field = r.field
-      WHERE f.crop = '{crop}' AND r.ts >= '{day}' AND r.ts < DATE '{day}' + INTERVAL '1 day'
-      GROUP BY 1, 2 HAVING count(DISTINCT r.humidity) = 1 AND count(*) >= 5) h
-GROUP BY sensor ORDER BY flat_hours DESC, sensor;
-
--- question: h2-soil-temperature-p90
--- class: value
--- period: 3d..30d
--- For each soil type, what are the median and the 90th percentile of the topsoil's temperature, faults aside?
-SELECT f.soil, percentile_cont(0.5) WITHIN GROUP (ORDER BY r.soil_temp) AS p50,
-       percentile_cont(0.9) WITHIN GROUP (ORDER BY r.soil_temp) AS p90
-FROM readings r JOIN fields f ON f.field = r.field JOIN sensors s ON s.sensor = r.sensor
-WHERE s.depth_cm = 10 AND r.soil_temp BETWEEN -20 AND 50 AND r.ts >= '{from}' AND r.ts < '{to}' GROUP BY f.soil ORDER BY f.soil;
-
--- question: h2-rain-from-the-counters
--- class: scan
--- period: 45d..180d
--- How much rain did each gauge in my field catch in each month, allowing for restarts?
-WITH steps AS (
-  SELECT sensor, ts, rain_tips, lag(rain_tips) OVER (PARTITION BY sensor ORDER BY ts) AS prev FROM readings
-  WHERE field = {field} AND ts >= '{from}' AND ts < '{to}')
-SELECT sensor, date_trunc('month', ts) AS month,
-       CAST(sum(CASE WHEN rain_tips >= prev THEN rain_tips - prev ELSE rain_tips END) AS DOUBLE PRECISION) * 0.2 AS mm
-FROM steps WHERE prev IS NOT NULL GROUP BY 1, 2 ORDER BY 1, 2;
-
-SELECT sensor, date_trunc('month', ts) AS month,
-       0.2 * CAST(sum(CASE WHEN diff < 0 THEN rain_tips ELSE diff END) AS DOUBLE PRECISION) AS mm
-FROM (SELECT sensor, ts, rain_tips, rain_tips - lag(rain_tips, 1) OVER w AS diff FROM readings
-      WHERE ts >= '{from}' AND ts < '{to}' AND field = {field} WINDOW w AS (PARTITION BY sensor ORDER BY ts)) df
-WHERE diff IS NOT NULL GROUP BY 1, 2 ORDER BY 1, 2;
-
--- question: h2-longest-outages
--- class: scan
--- period: 30d..120d
--- What were the longest gaps between two readings among the stations of my shed's fields?
-SELECT sensor, prev AS went_quiet, ts AS came_back
-FROM (SELECT r.sensor, r.ts, lag(r.ts) OVER (PARTITION BY r.sensor ORDER BY r.ts) AS prev
-      FROM readings r JOIN fields f ON f.field = r.field WHERE f.shed = {shed} AND r.ts >= '{from}' AND r.ts < '{to}') g
-WHERE ts > prev ORDER BY ts - prev DESC, sensor, ts LIMIT 15;
-
-SELECT sensor, ts AS went_quiet, next_ts AS came_back
-FROM (SELECT sensor, ts, lead(ts) OVER (PARTITION BY sensor ORDER BY ts) AS next_ts FROM readings
-      WHERE field IN (SELECT field FROM fields WHERE shed = {shed}) AND ts >= '{from}' AND ts < '{to}') g
-WHERE next_ts > ts ORDER BY next_ts - ts DESC, sensor, ts LIMIT 15;
-
--- question: h2-vapour-deficit
--- class: scan
--- period: 30d..120d
--- What were the weekly mean and peak vapour pressure deficit over each crop?
-SELECT f.crop, date_trunc('week', r.ts) AS week,
-       avg(0.6108 * exp(17.27 * r.air_temp / (r.air_temp + 237.3)) * (1 - r.humidity / 100)) AS mean_kpa,
-       max(0.6108 * exp(17.27 * r.air_temp / (r.air_temp + 237.3)) * (1 - r.humidity / 100)) AS peak_kpa
+-- question: h3-weekly-salinity-by-soil
+-- class: routine
+-- period: 28d..180d
+-- Conductivity by week and type of soil.
+SELECT date_trunc('week', r.ts) AS week, f.soil, avg(r.conductivity) AS ec, stddev(r.conductivity) AS sd, count(r.conductivity) AS n
 FROM readings r JOIN fields f ON f.field = r.field WHERE r.ts >= '{from}' AND r.ts < '{to}' GROUP BY 1, 2 ORDER BY 1, 2;
 
-WITH v AS (
-  SELECT field, date_trunc('week', ts) AS week, 0.6108 * exp(17.27 * air_temp / (air_temp + 237.3)) * (1 - humidity / 100) AS vpd
-  FROM readings WHERE ts >= '{from}' AND ts < '{to}')
-SELECT crop, week, avg(vpd) AS mean_kpa, max(vpd) AS peak_kpa FROM v JOIN fields USING (field) GROUP BY crop, week ORDER BY crop, week;
+-- question: h3-depth-profile
+-- class: routine
+-- period: 2d..21d
+-- Hourly moisture at each of the three depths of my field.
+SELECT date_trunc('hour', r.ts) AS hour, avg(r.moisture) FILTER (WHERE s.depth_cm = 10) AS cm10,
+  avg(r.moisture) FILTER (WHERE s.depth_cm = 30) AS cm30, avg(r.moisture) FILTER (WHERE s.depth_cm = 60) AS cm60
+FROM readings r JOIN sensors s USING (sensor) WHERE r.field = {field} AND r.ts >= '{from}' AND r.ts < '{to}' GROUP BY 1 ORDER BY 1;
 
--- question: h2-mild-and-damp-hours
--- class: scan
--- period: 30d..120d
--- In how many hours of each month was it both mild and damp at some station, for each field of this crop?
-SELECT r.field, date_trunc('month', r.ts) AS month, count(DISTINCT date_trunc('hour', r.ts)) AS risk_hours
-FROM readings r JOIN fields f ON f.field = r.field
-WHERE f.crop = '{crop}' AND r.air_temp >= 10 AND r.humidity >= {80..90} AND r.ts >= '{from}' AND r.ts < '{to}'
-GROUP BY 1, 2 ORDER BY 1, 2;
+SELECT date_trunc('hour', ts) AS hour, avg(CASE WHEN depth_cm = 10 THEN moisture END) AS cm10,
+  avg(CASE WHEN depth_cm = 30 THEN moisture END) AS cm30, avg(CASE WHEN depth_cm = 60 THEN moisture END) AS cm60
+FROM readings, sensors WHERE readings.sensor = sensors.sensor AND field = {field} AND ts >= '{from}' AND ts < '{to}' GROUP BY hour ORDER BY hour;
 
--- question: h2-did-the-water-arrive
--- class: scan
--- period: 30d..120d
--- For each irrigation of my field, what was the moisture in the three hours before it and in the six after?
-SELECT i.started, i.mm,
-       avg(r.moisture) FILTER (WHERE r.ts < i.started) AS moisture_before,
-       avg(r.moisture) FILTER (WHERE r.ts >= i.ended) AS moisture_after
-FROM irrigations i JOIN readings r ON r.field = i.field
- AND r.ts >= i.started - INTERVAL '3 hours' AND r.ts < i.ended + INTERVAL '6 hours'
-WHERE i.field = {field} AND r.moisture > 0 AND r.ts >= '{from}' AND r.ts < '{to}' GROUP BY i.started, i.mm ORDER BY i.started, i.mm;
+-- question: h3-ingest-rate
+-- class: routine
+-- period: 15m..6h
+-- How many readings came in each minute?
+SELECT date_trunc('minute', ts) AS "time", count(*) AS readings FROM readings WHERE ts BETWEEN '{from}' AND '{to}' GROUP BY 1 ORDER BY 1;
 
-SELECT i.started, i.mm, avg(CASE WHEN r.ts < i.started THEN r.moisture END) AS moisture_before,
-       avg(CASE WHEN r.ts >= i.ended THEN r.moisture END) AS moisture_after
-FROM (SELECT ts, moisture FROM readings WHERE field = {field} AND moisture > 0 AND ts >= '{from}' AND ts < '{to}') r, irrigations i
-WHERE i.field = {field} AND r.ts >= i.started - INTERVAL '3 hours' AND r.ts < i.ended + INTERVAL '6 hours'
-GROUP BY 1, 2 ORDER BY 1, 2;
+-- question: h3-station-report
+-- class: routine
+-- period: 1d..30d
+-- For each station: how many messages, how many with moisture, its mean signal and lowest battery.
+SELECT r.sensor, s.model, count(*) AS messages, count(r.moisture) AS with_moisture, avg(r.rssi) AS rssi, min(r.battery) AS battery
+FROM readings r JOIN sensors s ON s.sensor = r.sensor WHERE r.ts >= '{from}' AND r.ts < '{to}' GROUP BY r.sensor, s.model ORDER BY r.sensor;
 
--- question: h2-salts-follow-water
--- class: scan
--- period: 30d..90d
--- How closely does conductivity follow moisture, for each soil and model of probe?
-SELECT f.soil, s.model, corr(r.conductivity, r.moisture) AS correlation, regr_slope(r.conductivity, r.moisture) AS slope, count(*) AS n
-FROM readings r JOIN fields f ON f.field = r.field JOIN sensors s ON s.sensor = r.sensor
-WHERE r.moisture > 0 AND r.conductivity IS NOT NULL AND r.ts >= '{from}' AND r.ts < '{to}' GROUP BY 1, 2 ORDER BY 1, 2;
+WITH per AS (
+  SELECT sensor, count(*) AS messages, count(moisture) AS with_moisture, avg(rssi) AS rssi, min(battery) AS battery
+  FROM readings WHERE ts >= '{from}' AND ts < '{to}' GROUP BY sensor)
+SELECT sensor, model, messages, with_moisture, rssi, battery FROM per JOIN sensors USING (sensor) ORDER BY sensor;
 
--- question: h2-cell-changes
--- class: scan
--- period: 60d..180d
--- When were cells changed in the stations of these two fields, and how flat were the old ones?
-SELECT sensor, ts AS changed, prev AS old_volts, battery AS new_volts
-FROM (SELECT sensor, ts, battery, lag(battery) OVER (PARTITION BY sensor ORDER BY ts) AS prev FROM readings
-      WHERE field IN ({field}, {other_field}) AND ts >= '{from}' AND ts < '{to}') b
-WHERE battery - prev > 0.4 ORDER BY sensor, changed;
-
--- question: h2-pump-starts
--- class: scan
+-- question: h3-battery-curve
+-- class: routine
 -- period: 30d..180d
--- Motors wear by starts. How many times did each pump start in each month?
-WITH flow AS (
-  SELECT device, ts, value, lag(value) OVER (PARTITION BY device ORDER BY ts) AS prev FROM metrics
-  WHERE metric = 'flow_lpm' AND ts >= '{from}' AND ts < '{to}')
-SELECT device, date_trunc('month', ts) AS month, count(*) AS starts FROM flow WHERE prev = 0 AND value > 0 GROUP BY 1, 2 ORDER BY 1, 2;
+-- This station's battery by day, and the change from the day before.
+SELECT ts::date AS day, avg(battery) AS volts, avg(battery) - lag(avg(battery)) OVER (ORDER BY ts::date) AS change
+FROM readings WHERE sensor = '{sensor}' AND ts >= '{from}' AND ts < '{to}' GROUP BY ts::date ORDER BY day;
 
--- question: h2-pump-water-power
+-- question: h3-store-climate
+-- class: routine
+-- period: 6h..7d
+-- The store's three metrics by quarter of an hour.
+SELECT to_timestamp(floor(extract(epoch FROM ts) / 900) * 900) AS "time", metric, avg(value) AS mean, max(value) AS peak FROM metrics
+WHERE device = '{store}' AND ts BETWEEN '{from}' AND '{to}' GROUP BY 1, 2 ORDER BY 1, 2;
+
+-- question: h3-pump-daily-flow
+-- class: routine
+-- period: 7d..90d
+-- Cubic metres pumped by each shed each day, from the mean flow.
+SELECT date_trunc('day', m.ts) AS day, d.shed, avg(m.value) * 1440 / 1000 AS m3 FROM metrics m JOIN devices d ON d.device = m.device
+WHERE d.kind = 'pump' AND m.metric = 'flow_lpm' AND m.ts >= '{from_day}' AND m.ts < '{to_day}' GROUP BY 1, 2 ORDER BY 1, 2;
+
+SELECT day, shed, flow * 1.44 AS m3
+FROM (SELECT device, date_trunc('day', ts) AS day, avg(value) AS flow FROM metrics
+  WHERE metric = 'flow_lpm' AND ts >= '{from_day}' AND ts < '{to_day}' GROUP BY 1, 2) t
+JOIN devices USING (device) ORDER BY day, shed;
+
+-- question: h3-daily-rhythm
+-- class: routine
+-- period: 7d..60d
+-- The usual course of air temperature and humidity through the local day, in my field.
+SELECT extract(hour FROM ts AT TIME ZONE 'Europe/London') AS hour_of_day, avg(air_temp) AS air, stddev_samp(air_temp) AS sd, avg(humidity) AS rh
+FROM readings WHERE field = {field} AND ts >= '{from}' AND ts < '{to}' GROUP BY 1 ORDER BY 1;
+
+-- question: h3-monthly-crop-report
+-- class: routine
+-- period: 90d..180d
+-- The board's report: conditions under each crop, by month.
+SELECT f.crop, date_trunc('month', r.ts) AS month, avg(r.moisture) AS moisture, avg(r.soil_temp) AS soil_temp, min(r.air_temp) AS coldest, max(r.air_temp) AS warmest
+FROM fields f JOIN readings r ON r.field = f.field WHERE r.ts >= '{from_day}' AND r.ts < '{to_day}' GROUP BY 1, 2 ORDER BY 1, 2;
+
+-- question: h3-two-fields-smoothed
+-- class: routine
+-- period: 14d..90d
+-- Daily soil temperature of two fields, with a seven-day moving mean.
+WITH d AS (
+  SELECT field, date_trunc('day', ts) AS day, avg(soil_temp) AS t FROM readings
+  WHERE field IN ({field}, {other_field}) AND ts >= '{from}' AND ts < '{to}' GROUP BY 1, 2)
+SELECT field, day, t, avg(t) OVER (PARTITION BY field ORDER BY day ROWS BETWEEN 6 PRECEDING AND CURRENT ROW) AS t7 FROM d ORDER BY field, day;
+
+-- question: h3-gateway-load
+-- class: routine
+-- period: 1h..7d
+-- Processor and memory of every gateway.
+SELECT device, avg(value) FILTER (WHERE metric = 'cpu_pct') AS cpu, max(value) FILTER (WHERE metric = 'cpu_pct') AS cpu_peak,
+  max(value) FILTER (WHERE metric = 'memory_pct') AS memory_peak
+FROM metrics WHERE device LIKE 'gateway-%' AND ts >= '{from}' AND ts < '{to}' GROUP BY device ORDER BY device;
+
+SELECT d.device, avg(CASE WHEN m.metric = 'cpu_pct' THEN m.value END), max(CASE WHEN m.metric = 'cpu_pct' THEN m.value END),
+  max(CASE WHEN m.metric = 'memory_pct' THEN m.value END)
+FROM devices d JOIN metrics m ON m.device = d.device WHERE d.kind = 'gateway' AND m.ts >= '{from}' AND m.ts < '{to}' GROUP BY 1 ORDER BY 1;
+
+-- question: h3-available-water
+-- class: routine
+-- period: 30m..12h
+-- Where does each field's mean moisture stand between its crop's wilting point and capacity?
+SELECT f.field, f.name, f.crop, avg(r.moisture) AS moisture,
+  100 * (avg(r.moisture) - c.wilting_point) / (c.field_capacity - c.wilting_point) AS available_pct
+FROM readings r JOIN fields f ON f.field = r.field JOIN crops c ON c.crop = f.crop
+WHERE r.ts >= '{from}' AND r.ts < '{to}' GROUP BY f.field, f.name, f.crop, c.wilting_point, c.field_capacity ORDER BY f.field;
+
+-- question: h3-sun-and-wind
+-- class: routine
+-- period: 7d..180d
+-- Mean and peak sunshine and wind at my shed in each local day.
+SELECT date_trunc('day', ts AT TIME ZONE 'Europe/London') AS day, metric, avg(value) AS mean, max(value) AS peak FROM metrics
+WHERE device = '{weather}' AND metric IN ('solar_wm2', 'wind_ms') AND ts >= '{from}' AND ts < '{to}' GROUP BY 1, 2 ORDER BY 1, 2;
+
+-- question: h3-week-on-week
+-- class: routine
+-- Each field's moisture in the last seven days against the seven before.
+SELECT field, avg(moisture) FILTER (WHERE ts >= TIMESTAMP '{now}' - INTERVAL '7 days') AS this_week,
+  avg(moisture) FILTER (WHERE ts < TIMESTAMP '{now}' - INTERVAL '7 days') AS last_week
+FROM readings WHERE field IS NOT NULL AND ts >= TIMESTAMP '{now}' - INTERVAL '14 days' AND ts < '{now}' GROUP BY field ORDER BY field;
+
+WITH a AS (SELECT field, avg(moisture) AS m FROM readings
+  WHERE field IS NOT NULL AND ts >= TIMESTAMP '{now}' - INTERVAL '7 days' AND ts < '{now}' GROUP BY field),
+b AS (SELECT field, avg(moisture) AS m FROM readings
+  WHERE field IS NOT NULL AND ts >= TIMESTAMP '{now}' - INTERVAL '14 days' AND ts < TIMESTAMP '{now}' - INTERVAL '7 days' AND ts < '{now}' GROUP BY field)
+SELECT coalesce(a.field, b.field) AS field, a.m AS this_week, b.m AS last_week FROM a FULL JOIN b ON a.field = b.field ORDER BY 1;
+
+-- question: h3-stat-tiles
+-- class: routine
+-- period: 5m..1d
+-- The tiles at the top of my shed's dashboard.
+SELECT count(*) AS n, avg(air_temp) AS air, min(air_temp) AS coldest, avg(humidity) AS rh, min(battery) AS weakest_cell FROM readings
+WHERE field IN (SELECT field FROM fields WHERE shed = {shed}) AND ts BETWEEN '{from}' AND '{to}';
+
+-- question: h3-station-against-field
+-- class: routine
+-- period: 1d..14d
+-- How far is each station's corrected moisture from the mean of the stations in my field?
+SELECT r.sensor, s.depth_cm, avg(r.moisture + s.moisture_offset) AS corrected,
+  avg(r.moisture + s.moisture_offset) - avg(avg(r.moisture + s.moisture_offset)) OVER (PARTITION BY s.depth_cm) AS from_peers
+FROM readings r JOIN sensors s ON s.sensor = r.sensor WHERE r.field = {field} AND r.ts >= '{from}' AND r.ts < '{to}'
+GROUP BY r.sensor, s.depth_cm ORDER BY r.sensor;
+
+-- question: h3-tank-levels-that-day
+-- class: routine
+-- Each tank's lowest and highest level, hour by hour, on that day.
+SELECT device, date_trunc('hour', ts) AS hour, min(value) AS low, max(value) AS high FROM metrics
+WHERE metric = 'level_pct' AND ts::date = '{day}' GROUP BY 1, 2 ORDER BY 1, 2;
+
+-- question: h3-clean-moisture
+-- class: value
+-- period: 1d..30d
+-- Hourly moisture in my field, without the faults.
+SELECT date_trunc('hour', ts) AS "time", avg(moisture) AS mean, min(moisture) AS low, max(moisture) AS high FROM readings
+WHERE field = {field} AND moisture BETWEEN 0 AND 100 AND ts >= '{from}' AND ts < '{to}' GROUP BY 1 ORDER BY 1;
+
+SELECT date_trunc('hour', ts) AS "time", avg(moisture), min(moisture), max(moisture) FROM readings
+WHERE field = {field} AND moisture <> -999 AND ts >= '{from}' AND ts < '{to}' GROUP BY date_trunc('hour', ts) ORDER BY "time";
+
+-- question: h3-frost-days
+-- class: value
+-- period: 14d..150d
+-- On how many days did each field have frost, and how hard?
+SELECT f.field, f.name, f.crop, count(DISTINCT r.ts::date) AS frost_days, min(r.air_temp) AS lowest
+FROM readings r JOIN fields f ON f.field = r.field WHERE r.air_temp < 0 AND r.ts >= '{from_day}' AND r.ts < '{to_day}'
+GROUP BY 1, 2, 3 ORDER BY frost_days DESC, f.field;
+
+-- question: h3-moisture-band
+-- class: value
+-- period: 7d..60d
+-- The daily median of my field's moisture, with its tenth and ninetieth percentiles.
+SELECT date_trunc('day', ts) AS day, percentile_cont(0.1) WITHIN GROUP (ORDER BY moisture) AS p10,
+  percentile_cont(0.5) WITHIN GROUP (ORDER BY moisture) AS p50, percentile_cont(0.9) WITHIN GROUP (ORDER BY moisture) AS p90
+FROM readings WHERE field = {field} AND moisture > 0 AND ts >= '{from}' AND ts < '{to}' GROUP BY 1 ORDER BY 1;
+
+-- question: h3-signal-histogram
+-- class: value
+-- period: 1h..7d
+-- How is the signal distributed for each model, in steps of 5 dBm?
+SELECT s.model, floor(r.rssi / 5.0) * 5 AS dbm, count(*) AS n FROM readings r JOIN sensors s USING (sensor)
+WHERE r.ts >= '{from}' AND r.ts < '{to}' GROUP BY 1, 2 ORDER BY 1, 2;
+
+-- question: h3-faultiest-probes
+-- class: value
+-- period: 3d..60d
+-- The twenty stations with the most probe faults.
+SELECT sensor, count(*) AS faults, min(ts) AS first_fault, max(ts) AS last_fault FROM readings
+WHERE status = 'probe fault' AND ts >= '{from}' AND ts < '{to}' GROUP BY sensor ORDER BY faults DESC, sensor LIMIT 20;
+
+SELECT sensor, faults, first_fault, last_fault FROM (
+  SELECT sensor, count(*) AS faults, min(ts) AS first_fault, max(ts) AS last_fault, row_number() OVER (ORDER BY count(*) DESC, sensor) AS place
+  FROM readings WHERE ts >= '{from}' AND ts < '{to}' AND status = 'probe fault' GROUP BY sensor) t
+WHERE place <= 20 ORDER BY place;
+
+-- question: h3-coldest-moment
+-- class: value
+-- period: 1d..60d
+-- When and where was it coldest in each of my shed's fields?
+SELECT DISTINCT ON (r.field) r.field, r.ts, r.sensor, r.air_temp FROM readings r JOIN fields f ON f.field = r.field
+WHERE f.shed = {shed} AND r.air_temp IS NOT NULL AND r.ts >= '{from}' AND r.ts < '{to}' ORDER BY r.field, r.air_temp, r.ts, r.sensor;
+
+SELECT field, ts, sensor, air_temp FROM (
+  SELECT field, ts, sensor, air_temp, row_number() OVER (PARTITION BY field ORDER BY air_temp, ts, sensor) AS rn FROM readings
+  WHERE field IN (SELECT field FROM fields WHERE shed = {shed}) AND air_temp IS NOT NULL AND ts >= '{from}' AND ts < '{to}') t
+WHERE rn = 1 ORDER BY field;
+
+-- question: h3-pump-duty
+-- class: value
+-- period: 1d..60d
+-- What share of the time did each pump run, and at what flow?
+SELECT device, 100.0 * count(*) FILTER (WHERE value > 0) / count(*) AS running_pct, avg(value) FILTER (WHERE value > 0) AS flow FROM metrics
+WHERE metric = 'flow_lpm' AND ts >= '{from}' AND ts < '{to}' GROUP BY device ORDER BY device;
+
+SELECT device, avg(CASE WHEN value > 0 THEN 100.0 ELSE 0.0 END) AS running_pct, avg(NULLIF(value, 0)) AS flow FROM metrics
+WHERE metric = 'flow_lpm' AND ts >= '{from}' AND ts < '{to}' GROUP BY 1 ORDER BY 1;
+
+-- question: h3-store-too-warm
+-- class: value
+-- period: 7d..90d
+-- For the audit: the days on which a store went over its limit.
+SELECT device, CAST(ts AT TIME ZONE 'Europe/London' AS DATE) AS day, count(*) AS samples_over, max(value) AS peak, min(ts) AS first_over FROM metrics
+WHERE metric = 'store_temp' AND value > {6.5..7.8} AND ts >= '{from}' AND ts < '{to}' GROUP BY 1, 2 ORDER BY 1, 2;
+
+-- question: h3-strongest-gusts
+-- class: value
+-- period: 1d..180d
+-- The ten strongest winds on the farm.
+SELECT ts, device, value AS wind_ms FROM metrics WHERE metric = 'wind_ms' AND ts >= '{from}' AND ts < '{to}'
+ORDER BY value DESC, ts, device LIMIT 10;
+
+-- question: h3-status-stack
+-- class: value
+-- period: 6h..7d
+-- How many stations reported each kind of trouble in each hour?
+SELECT date_trunc('hour', ts) AS "time", status, count(DISTINCT sensor) AS stations FROM readings
+WHERE status <> 'ok' AND ts BETWEEN '{from}' AND '{to}' GROUP BY 1, 2 ORDER BY 1, 2;
+
+-- question: h3-below-wilting
+-- class: value
+-- period: 1d..30d
+-- What share of each field's readings was within a few points of wilting, for this crop?
+SELECT f.field, f.name, count(*) AS n, 100.0 * sum(CASE WHEN r.moisture < c.wilting_point + {2..6} THEN 1 ELSE 0 END) / count(*) AS stressed_pct
+FROM readings r JOIN fields f ON f.field = r.field JOIN crops c ON c.crop = f.crop
+WHERE c.crop = '{crop}' AND r.moisture >= 0 AND r.ts >= '{from}' AND r.ts < '{to}' GROUP BY f.field, f.name ORDER BY f.field;
+
+-- question: h3-low-battery-list
+-- class: value
+-- period: 1h..3d
+-- Which stations fell below the voltage at which we change cells?
+SELECT DISTINCT r.sensor, s.model FROM readings r JOIN sensors s ON s.sensor = r.sensor
+WHERE r.battery < {3.20..3.40} AND r.ts >= '{from}' AND r.ts < '{to}' ORDER BY r.sensor;
+
+SELECT sensor, model FROM sensors
+WHERE sensor IN (SELECT sensor FROM readings WHERE ts >= '{from}' AND ts < '{to}' AND battery < {3.20..3.40}) ORDER BY sensor;
+
+-- question: h3-ph-spread
+-- class: value
+-- period: 7d..120d
+-- The median and extremes of pH in each tank, without faults.
+SELECT device, min(value) AS low, percentile_cont(0.5) WITHIN GROUP (ORDER BY value) AS median_ph, max(value) AS high FROM metrics
+WHERE metric = 'ph' AND value > 0 AND ts >= '{from}' AND ts < '{to}' GROUP BY device ORDER BY device;
+
+-- question: h3-warm-enough-to-drill
+-- class: value
+-- period: 30d..180d
+-- On which day did the shallow soil of each field first stay warm enough to drill all day?
+WITH daily AS (
+  SELECT r.field, r.ts::date AS day, min(r.soil_temp) AS t FROM readings r JOIN sensors s ON s.sensor = r.sensor
+  WHERE s.depth_cm = 10 AND r.soil_temp BETWEEN -20 AND 50 AND r.ts >= '{from_day}' AND r.ts < '{to_day}' GROUP BY 1, 2)
+SELECT f.field, f.name, f.crop, min(d.day) AS first_day FROM daily d JOIN fields f ON f.field = d.field
+WHERE d.t > {6.0..10.0} GROUP BY 1, 2, 3 ORDER BY 1;
+
+-- question: h3-salty-spots
+-- class: value
+-- period: 1d..30d
+-- The three stations with the highest conductivity on each soil.
+WITH peak AS (
+  SELECT f.soil, r.sensor, max(r.conductivity) AS ec FROM readings r JOIN fields f USING (field)
+  WHERE r.conductivity IS NOT NULL AND r.ts >= '{from}' AND r.ts < '{to}' GROUP BY 1, 2)
+SELECT soil, sensor, ec FROM (SELECT *, row_number() OVER (PARTITION BY soil ORDER BY ec DESC, sensor) AS place FROM peak) t
+WHERE place <= 3 ORDER BY soil, ec DESC, sensor;
+
+-- question: h3-humid-share
+-- class: value
+-- period: 7d..45d
+-- Mildew watch: the share of each local day with very humid air, in the fields of this crop.
+SELECT f.name, date_trunc('day', r.ts AT TIME ZONE 'Europe/London') AS day, 24.0 * count(*) FILTER (WHERE r.humidity >= 90) / count(*) AS humid_hours
+FROM readings r JOIN fields f ON f.field = r.field WHERE f.crop = '{crop}' AND r.ts >= '{from}' AND r.ts < '{to}' GROUP BY 1, 2 ORDER BY 1, 2;
+
+-- question: h3-moisture-classes
+-- class: value
+-- period: 1d..90d
+-- How many of my field's readings were dry, fair, moist or wet?
+SELECT CASE WHEN moisture < 18 THEN 'dry' WHEN moisture < 28 THEN 'fair' WHEN moisture < 38 THEN 'moist' ELSE 'wet' END AS band, count(*) AS n
+FROM readings WHERE field = {field} AND moisture >= 0 AND ts >= '{from}' AND ts < '{to}' GROUP BY 1 ORDER BY 1;
+
+-- question: h3-thermometer-faults
+-- class: value
+-- period: 7d..180d
+-- Impossible soil temperatures, by week and model.
+SELECT date_trunc('week', r.ts) AS week, s.model, count(*) AS faults, count(DISTINCT r.sensor) AS stations
+FROM readings r JOIN sensors s ON s.sensor = r.sensor WHERE r.soil_temp IN (85, -127) AND r.ts >= '{from}' AND r.ts < '{to}' GROUP BY 1, 2 ORDER BY 1, 2;
+
+SELECT week, model, sum(n) AS faults, count(*) AS stations
+FROM (SELECT date_trunc('week', ts) AS week, sensor, count(*) AS n FROM readings
+  WHERE (soil_temp > 60 OR soil_temp < -40) AND ts >= '{from}' AND ts < '{to}' GROUP BY 1, 2) t
+JOIN sensors USING (sensor) GROUP BY week, model ORDER BY week, model;
+
+-- question: h3-rain-from-tips
 -- class: scan
--- period: 30d..120d
--- From flow and pressure together, what hydraulic power did my pump give on each day that it ran?
-SELECT date_trunc('day', q.ts) AS day, avg(q.value * p.value / 600) AS mean_kw
-FROM (SELECT DISTINCT ts, value FROM metrics WHERE device = '{pump}' AND metric = 'flow_lpm' AND ts >= '{from}' AND ts < '{to}') q
-JOIN (SELECT DISTINCT ts, value FROM metrics WHERE device = '{pump}' AND metric = 'pressure_bar' AND ts >= '{from}' AND ts < '{to}') p
-  ON p.ts = q.ts
-WHERE q.value > 0 AND p.value > 0 GROUP BY 1 ORDER BY 1;
+-- period: 3d..60d
+-- Daily rain at this station, allowing for restarts of its counter.
+WITH steps AS (
+  SELECT ts, rain_tips, rain_tips - lag(rain_tips) OVER (ORDER BY ts) AS step FROM readings
+  WHERE sensor = '{sensor}' AND ts >= '{from}' AND ts < '{to}')
+SELECT date_trunc('day', ts) AS day, 0.2 * sum(CASE WHEN step < 0 THEN rain_tips ELSE step END) AS rain_mm FROM steps GROUP BY 1 ORDER BY 1;
 
-WITH wide AS (
-  SELECT ts, max(CASE WHEN metric = 'flow_lpm' THEN value END) AS flow, max(CASE WHEN metric = 'pressure_bar' THEN value END) AS pressure
-  FROM metrics WHERE device = '{pump}' AND ts >= '{from}' AND ts < '{to}' GROUP BY ts)
-SELECT date_trunc('day', ts) AS day, avg(flow * pressure / 600) AS mean_kw FROM wide WHERE flow > 0 AND pressure > 0 GROUP BY 1 ORDER BY 1;
+SELECT date_trunc('day', ts) AS day, sum(CASE WHEN rain_tips < prev THEN rain_tips ELSE rain_tips - prev END) * 0.2 AS rain_mm
+FROM (SELECT ts, rain_tips, lag(rain_tips) OVER w AS prev FROM readings
+  WHERE sensor = '{sensor}' AND ts >= '{from}' AND ts < '{to}' WINDOW w AS (PARTITION BY sensor ORDER BY ts)) t
+GROUP BY day ORDER BY day;
 
--- question: h2-longest-dry-spells
+-- question: h3-pump-energy
 -- class: scan
--- period: 45d..180d
--- What were this station's longest unbroken spells below my refill point?
-WITH good AS (
-  SELECT DISTINCT ts, moisture FROM readings WHERE sensor = '{sensor}' AND moisture > 0 AND ts >= '{from}' AND ts < '{to}'),
-marked AS (
-  SELECT ts, moisture, sum(CASE WHEN moisture >= {24.0..32.0} THEN 1 ELSE 0 END) OVER (ORDER BY ts) AS spell FROM good)
-SELECT min(ts) AS began, max(ts) AS finished, count(*) AS n, min(moisture) AS driest FROM marked
-WHERE moisture < {24.0..32.0} GROUP BY spell ORDER BY n DESC, began LIMIT 5;
+-- period: 7d..60d
+-- How much electricity did each pump use, allowing for resets of its meter?
+SELECT device, sum(CASE WHEN value >= prev THEN value - prev ELSE value END) AS kwh
+FROM (SELECT device, value, lag(value) OVER (PARTITION BY device ORDER BY ts) AS prev FROM metrics
+  WHERE metric = 'energy_kwh' AND ts >= '{from}' AND ts < '{to}') t
+WHERE prev IS NOT NULL GROUP BY device ORDER BY device;
 
--- question: h2-sun-warms-the-soil
+-- question: h3-dropouts
 -- class: scan
--- period: 30d..120d
--- Matching hour to hour, how much warmer is the air than the soil in my shed's fields, by the strength of the sun?
+-- period: 1d..14d
+-- The longest gap of each station in my field, and how many were over ten minutes.
+WITH gaps AS (
+  SELECT sensor, extract(epoch FROM ts - lag(ts) OVER (PARTITION BY sensor ORDER BY ts)) AS gap_s FROM readings
+  WHERE field = {field} AND ts >= '{from}' AND ts < '{to}')
+SELECT sensor, max(gap_s) AS longest_s, count(*) FILTER (WHERE gap_s > 600) AS dropouts FROM gaps GROUP BY sensor ORDER BY sensor;
+
+-- question: h3-did-it-soak-in
+-- class: scan
+-- period: 14d..90d
+-- My field's moisture in the three hours before each irrigation and the three after.
+SELECT i.started, i.mm, avg(r.moisture) FILTER (WHERE r.ts < i.started) AS before_pct, avg(r.moisture) FILTER (WHERE r.ts >= i.ended) AS after_pct
+FROM irrigations i JOIN readings r ON r.field = i.field AND r.ts >= i.started - INTERVAL '3 hours' AND r.ts < i.ended + INTERVAL '3 hours'
+WHERE i.field = {field} AND r.moisture > 0 AND r.ts >= '{from}' AND r.ts < '{to}' GROUP BY i.started, i.mm ORDER BY i.started;
+
+WITH r AS (SELECT ts, moisture FROM readings WHERE field = {field} AND moisture > 0 AND ts >= '{from}' AND ts < '{to}'),
+i AS (SELECT started, ended, mm FROM irrigations WHERE field = {field})
+SELECT started, mm, avg(CASE WHEN ts < started THEN moisture END) AS before_pct, avg(CASE WHEN ts >= ended THEN moisture END) AS after_pct
+FROM i JOIN r ON ts >= started - INTERVAL '3 hours' AND ts < ended + INTERVAL '3 hours' GROUP BY 1, 2 ORDER BY 1;
+
+-- question: h3-vapour-deficit
+-- class: scan
+-- period: 1d..21d
+-- The hourly vapour pressure deficit over my field.
+SELECT date_trunc('hour', ts) AS "time", avg(0.6108 * exp(17.27 * air_temp / (air_temp + 237.3)) * (1 - humidity / 100)) AS vpd_kpa FROM readings
+WHERE field = {field} AND air_temp IS NOT NULL AND ts BETWEEN '{from}' AND '{to}' GROUP BY 1 ORDER BY 1;
+
+-- question: h3-blight-weather
+-- class: scan
+-- period: 3d..30d
+-- In how many hours of each day was it both mild and humid in the potato fields?
+SELECT f.name, r.ts::date AS day, count(DISTINCT date_trunc('hour', r.ts)) AS risk_hours FROM readings r JOIN fields f ON f.field = r.field
+WHERE f.crop = 'potato' AND r.air_temp >= 10 AND r.humidity >= {80..90} AND r.ts >= '{from_day}' AND r.ts < '{to_day}' GROUP BY 1, 2 ORDER BY 1, 2;
+
+-- question: h3-pump-low-pressure
+-- class: scan
+-- period: 1d..14d
+-- How low did each pump's pressure go while water was flowing?
+SELECT f.device, count(*) AS samples, min(p.value) AS lowest_bar, avg(p.value) AS mean_bar, avg(f.value) AS flow
+FROM metrics f JOIN metrics p ON p.device = f.device AND p.ts = f.ts
+WHERE f.metric = 'flow_lpm' AND p.metric = 'pressure_bar' AND f.value > 0 AND p.value > 0
+  AND f.ts >= '{from}' AND f.ts < '{to}' AND p.ts >= '{from}' AND p.ts < '{to}' GROUP BY f.device ORDER BY f.device;
+
+-- question: h3-pump-runs
+-- class: scan
+-- period: 1d..30d
+-- When did my pump start and stop?
+WITH s AS (
+  SELECT ts, value > 0 AS running, lag(value > 0) OVER (ORDER BY ts) AS was_running FROM metrics
+  WHERE device = '{pump}' AND metric = 'flow_lpm' AND ts >= '{from}' AND ts < '{to}')
+SELECT ts, CASE WHEN running THEN 'start' ELSE 'stop' END AS event FROM s WHERE running <> was_running ORDER BY ts, event;
+
+SELECT ts, CASE WHEN value > 0 THEN 'start' ELSE 'stop' END AS event
+FROM (SELECT ts, value, lag(value) OVER (ORDER BY ts) AS prev FROM metrics
+  WHERE device = '{pump}' AND metric = 'flow_lpm' AND ts >= '{from}' AND ts < '{to}') t
+WHERE (prev = 0 AND value > 0) OR (prev > 0 AND value = 0) ORDER BY 1, 2;
+
+-- question: h3-cell-changes
+-- class: scan
+-- period: 7d..60d
+-- When were cells changed on my shed's fields?
+SELECT sensor, ts, prev AS old_volts, battery AS new_volts FROM (
+  SELECT r.sensor, r.ts, r.battery, lag(r.battery) OVER (PARTITION BY r.sensor ORDER BY r.ts) AS prev
+  FROM readings r JOIN fields f ON f.field = r.field WHERE f.shed = {shed} AND r.ts >= '{from}' AND r.ts < '{to}') t
+WHERE battery - prev > 0.3 ORDER BY ts, sensor;
+
+-- question: h3-door-left-open
+-- class: scan
+-- period: 1d..14d
+-- The twenty longest spells for which my store's door stood open.
+WITH marked AS (
+  SELECT ts, value, CASE WHEN value = lag(value) OVER (ORDER BY ts) THEN 0 ELSE 1 END AS is_new FROM metrics
+  WHERE device = '{store}' AND metric = 'door_open' AND ts >= '{from}' AND ts < '{to}'),
+spells AS (SELECT ts, value, sum(is_new) OVER (ORDER BY ts) AS spell FROM marked)
+SELECT min(ts) AS opened, max(ts) AS last_open, extract(epoch FROM max(ts) - min(ts)) AS seconds FROM spells
+WHERE value = 1 GROUP BY spell ORDER BY seconds DESC, opened LIMIT 20;
+
+-- question: h3-salinity-follows-moisture
+-- class: scan
+-- period: 3d..45d
+-- How closely does conductivity follow moisture in each field of this crop?
+SELECT f.field, f.soil, corr(r.conductivity, r.moisture) AS r, regr_slope(r.conductivity, r.moisture) AS slope, count(*) AS n
+FROM readings r JOIN fields f ON f.field = r.field
+WHERE f.crop = '{crop}' AND r.moisture > 0 AND r.conductivity IS NOT NULL AND r.ts >= '{from}' AND r.ts < '{to}' GROUP BY 1, 2 ORDER BY 1;
+
+-- question: h3-sun-and-soil
+-- class: scan
+-- period: 2d..21d
+-- My field's soil temperature beside the sunshine at its shed, hour by hour.
 WITH soil AS (
-  SELECT date_trunc('hour', r.ts) AS hour, avg(r.air_temp - r.soil_temp) AS lead_c
-  FROM readings r JOIN fields f ON f.field = r.field
-  WHERE f.shed = {shed} AND r.soil_temp BETWEEN -20 AND 50 AND r.ts >= '{from}' AND r.ts < '{to}' GROUP BY 1),
+  SELECT date_trunc('hour', ts) AS hour, avg(soil_temp) AS soil_temp FROM readings
+  WHERE field = {field} AND soil_temp BETWEEN -20 AND 50 AND ts >= '{from}' AND ts < '{to}' GROUP BY 1),
 sun AS (
-  SELECT date_trunc('hour', ts) AS hour, max(value) AS peak FROM metrics
-  WHERE device = '{weather}' AND metric = 'solar_wm2' AND ts >= '{from}' AND ts < '{to}' GROUP BY 1)
-SELECT floor(sun.peak / 100) * 100 AS sun_band, count(*) AS hours, avg(soil.lead_c) AS air_minus_soil
-FROM soil JOIN sun ON sun.hour = soil.hour GROUP BY 1 ORDER BY 1;
+  SELECT date_trunc('hour', m.ts) AS hour, avg(m.value) AS solar FROM metrics m JOIN devices d ON d.device = m.device JOIN fields f ON f.shed = d.shed
+  WHERE f.field = {field} AND m.metric = 'solar_wm2' AND m.ts >= '{from}' AND m.ts < '{to}' GROUP BY 1)
+SELECT soil.hour, soil.soil_temp, sun.solar FROM soil LEFT JOIN sun ON sun.hour = soil.hour ORDER BY soil.hour;
 
--- question: h2-status-flips
+-- question: h3-sent-twice
 -- class: scan
--- period: 30d..90d
--- Among the stations under this crop, how often does each status turn into each other one?
-SELECT prev AS was, status AS became, count(*) AS flips, count(DISTINCT sensor) AS stations
-FROM (SELECT r.sensor, r.status, lag(r.status) OVER (PARTITION BY r.sensor ORDER BY r.ts) AS prev
-      FROM readings r JOIN fields f ON f.field = r.field WHERE f.crop = '{crop}' AND r.ts >= '{from}' AND r.ts < '{to}') t
-WHERE prev <> status GROUP BY prev, status ORDER BY prev, status;
+-- period: 1h..1d
+-- Which stations sent the most readings twice?
+SELECT sensor, sum(n - 1) AS extra FROM (
+  SELECT sensor, ts, count(*) AS n FROM readings WHERE ts >= '{from}' AND ts < '{to}' GROUP BY sensor, ts HAVING count(*) > 1) d
+GROUP BY sensor ORDER BY extra DESC, sensor LIMIT 25;
+
+SELECT sensor, count(*) - count(DISTINCT ts) AS extra FROM readings WHERE ts >= '{from}' AND ts < '{to}'
+GROUP BY sensor HAVING count(*) > count(DISTINCT ts) ORDER BY 2 DESC, 1 LIMIT 25;
+
+-- question: h3-sudden-jumps
+-- class: scan
+-- period: 1h..12h
+-- Which stations' moisture jumped most from one good reading to the next?
+WITH d AS (
+  SELECT sensor, abs(moisture - lag(moisture) OVER (PARTITION BY sensor ORDER BY ts)) AS jump FROM readings
+  WHERE moisture > 0 AND ts >= '{from}' AND ts < '{to}')
+SELECT sensor, max(jump) AS biggest FROM d WHERE jump IS NOT NULL GROUP BY sensor ORDER BY biggest DESC, sensor LIMIT 30;
+
+-- question: h3-flow-during-irrigation
+-- class: scan
+-- period: 7d..60d
+-- What did my shed's pump deliver during each irrigation of its fields?
+SELECT f.name, i.started, i.ended, i.mm * f.hectares * 10 AS planned_m3, avg(m.value) AS flow_lpm, count(*) AS samples
+FROM irrigations i JOIN fields f ON f.field = i.field
+JOIN metrics m ON m.ts BETWEEN i.started AND i.ended
+WHERE f.shed = {shed} AND m.device = '{pump}' AND m.metric = 'flow_lpm' AND m.ts >= '{from}' AND m.ts < '{to}'
+GROUP BY f.name, i.started, i.ended, i.mm, f.hectares ORDER BY i.started, f.name;
+
+-- question: h3-near-dew
+-- class: scan
+-- period: 6h..7d
+-- What was the dew point in each field, and how much colder than the soil did the air get?
+SELECT field, avg(air_temp - (100 - humidity) / 5) AS dew_point, min(air_temp - (100 - humidity) / 5) AS lowest_dew_point, max(soil_temp - air_temp) AS soil_over_air
+FROM readings WHERE field IS NOT NULL AND soil_temp BETWEEN -20 AND 50 AND ts >= '{from}' AND ts < '{to}' GROUP BY field ORDER BY field;
