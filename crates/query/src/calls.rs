@@ -52,7 +52,7 @@ fn handlers() -> Vec<Handler> {
         handler::<write::PlanConflictUpdate>(),
         handler::<write::ResolveConflicts>(),
         handler::<write::PlanCondition>(),
-        handler::<write::PlanUpdate>(),
+        handler::<write::PlanChange>(),
         handler::<write::ReturnRows>(),
         handler::<write::TestRows>(),
     ];

@@ -41,6 +41,7 @@ use crate::referrals::Referrals;
 use crate::request::{Answer, Request, Sender};
 use crate::retry::{Attempt, Preparation};
 use crate::worker::{Client, Launcher, Permit, Session, Worker};
+use crate::write::RewriteRunner;
 
 /// A statement whose first rows take longer than this is logged, with where the time went.
 const SLOW: Duration = Duration::from_secs(1);
@@ -61,6 +62,7 @@ pub struct Engine {
     courier: Arc<Courier>,
     keeping: Keeping,
     search_above: SearchAbove,
+    pub(crate) sharing_above: Option<u64>,
     pub(crate) swarm: Option<Arc<Swarm>>,
     pub(crate) register: Register,
     referrals: Arc<Referrals>,
@@ -105,6 +107,7 @@ impl Engine {
             local,
             keeping: Keeping::Auto,
             search_above: SearchAbove::default(),
+            sharing_above: None,
             swarm: None,
             failed_rewrites: Arc::default(),
         }
@@ -118,6 +121,11 @@ impl Engine {
     /// This engine, which searches in place of fetching more than so many `cells`. For tests, whose tables are small.
     pub fn searching_above(self, cells: u64) -> Engine {
         Engine { search_above: SearchAbove(cells), ..self }
+    }
+
+    /// This engine, which has the swarm rewrite files of more than so many `bytes`. For tests, whose tables are small.
+    pub fn sharing_rewrites_above(self, bytes: Option<u64>) -> Engine {
+        Engine { sharing_above: bytes, ..self }
     }
 
     /// This engine as one of a swarm: it hands large queries out, and works on other nodes'. The
@@ -136,7 +144,7 @@ impl Engine {
             member,
             spreading,
             quarantine,
-            upkeep,
+            Some(Arc::new(RewriteRunner { engine: self.clone(), upkeep })),
         );
         let jobs = swarm.jobs.clone();
         (Engine { swarm: Some(Arc::new(swarm)), ..self }, jobs)
@@ -411,6 +419,9 @@ impl Engine {
                     true => self.agree_on_answer(request, rewrites, answer, read_snapshot).await,
                     false => Ok(answer),
                 }
+            }
+            Statement::ExplainWrite(sql) => {
+                Box::pin(self.explain_write(request, rewrites, sql, permit)).await
             }
             Statement::Write(write) => {
                 let (permit, _working) = match &self.swarm {

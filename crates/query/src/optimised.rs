@@ -40,7 +40,7 @@ impl Optimised {
         let views = sql::views_among(tables.iter().map(|(name, it)| (name, &**it)));
         match sql::parse_with(sql, &views)? {
             Statement::Query(source) => Optimised::of(state, source.tree.take()?).await.map(Some),
-            Statement::Write(_) => Ok(None),
+            Statement::Write(_) | Statement::ExplainWrite(_) => Ok(None),
         }
     }
 

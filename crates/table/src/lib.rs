@@ -75,7 +75,10 @@ pub use name::{LOADS, TableName};
 pub use packed_column::PackedColumn;
 pub use recovery::{backup, check, repair};
 pub use resident::{ProgramPages, Resident};
-pub use rewrite::{Ageing, Compaction, Condition, Input, SortedFile};
+pub use rewrite::{
+    Ageing, Assignment, Compaction, Condition, Fingerprint, Input, Pieces, Receipts, Remaking,
+    SortedFile,
+};
 pub use snapshot::{Fold, Outline, Section, Snapshot, SnapshotChanges, StoredFold};
 pub use tables::Tables;
 pub use transaction::{Reply, Savepoint, Transaction};

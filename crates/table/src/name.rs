@@ -248,6 +248,10 @@ impl TableName {
         format!("{}.removed", self.given_up_key(record))
     }
 
+    pub(crate) fn receipts_prefix(&self) -> String {
+        format!("hints/{self}/receipts")
+    }
+
     pub(crate) fn head_hint_key(&self) -> String {
         format!("hints/{self}/outline")
     }

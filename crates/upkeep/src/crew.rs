@@ -87,7 +87,7 @@ pub(crate) fn fault(error: Error) -> Fault {
 /// What a node has done for a job of upkeep that it `opened` then. The bulk transfers of its own process are
 /// those of its upkeep. Between them a task computes, at a low priority, so all its time counts as work.
 /// It is still raced once it has taken three times as long as is usual.
-pub(crate) fn activity(bucket: &Bucket, opened: Moment) -> Activity {
+pub fn activity(bucket: &Bucket, opened: Moment) -> Activity {
     let (cpu, transferred_bytes) = (bucket.env().since(opened), bucket.bulk_bytes());
     Activity { cpu, transferred_bytes, ..Activity::default() }
 }

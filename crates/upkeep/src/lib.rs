@@ -30,6 +30,7 @@ use tokio::sync::Semaphore;
 
 pub use collection::Collector;
 pub use compaction::{Compactor, Load, Merger, is_in_a_cell};
+pub use crew::activity;
 pub use key_index::KeyIndexer;
 pub use on_call::OnCall;
 pub use retention::Retention;

@@ -387,7 +387,8 @@ fn assemble(
     };
     let launcher = Arc::new(worker::Launcher::new(for_worker, Arc::clone(&budget)));
     let engine = Engine::start(tables.clone(), bucket.clone(), budget, launcher.clone())
-        .keeping(options.keep_partials);
+        .keeping(options.keep_partials)
+        .sharing_rewrites_above(options.share_rewrites_above);
     let merging_bytes = memory::for_merges(tables.memory()) as u64;
     let merger = Merger::new(tables.clone(), bucket.clone(), merging_bytes, options.threads());
     let packer = engine.packer();

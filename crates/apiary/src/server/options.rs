@@ -87,6 +87,10 @@ pub struct Options {
     #[arg(value_parser = spreading())]
     pub(super) spread: Spreading,
 
+    /// Hand the swarm any rewrite of more than this, such as 0, in place of the usual limit. For tests.
+    #[arg(long, env = "APIARY_SHARE_REWRITES_ABOVE", value_name = "BYTES", hide = true)]
+    pub(super) share_rewrites_above: Option<u64>,
+
     /// Which partial results of queries to keep in the bucket for later ones. `always` is for tests.
     #[arg(long, env = "APIARY_KEEP_PARTIALS", value_name = "WHEN", default_value = "auto")]
     #[arg(value_parser = keeping())]

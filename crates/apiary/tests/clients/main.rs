@@ -122,6 +122,15 @@ async fn interleaved_transactions_do_what_their_clients_are_told() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn they_do_so_too_if_the_swarm_rewrites_their_files() {
+    let rig = start(2, Profile::DIRECT, &["--share-rewrites-above", "0"]);
+    let (rig, postgres) = tokio::join!(rig, Postgres::start());
+    let postgres = postgres.unwrap();
+    let settings = [("POSTGRES", postgres.dir().to_owned()), ("STORIES", "12".into())];
+    run_with(&rig, "interleavings", &settings).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_postgres_session_keeps_what_it_should_and_no_more() {
     run(&start(1, Profile::DIRECT, &[]).await, "sessions").await;
 }

@@ -65,6 +65,8 @@ pub enum Statement {
     /// Anything that only reads.
     Query(Source),
     Write(Write),
+    /// `EXPLAIN` of this text, which may rewrite files.
+    ExplainWrite(String),
 }
 
 /// A statement that changes one table.
@@ -115,7 +117,7 @@ impl Statement {
                 | Write::Update { source, .. }
                 | Write::CreateAs(CreateAs { source, .. }),
             ) => Some(source),
-            Statement::Write(_) => None,
+            Statement::Write(_) | Statement::ExplainWrite(_) => None,
         }
     }
 
@@ -124,7 +126,7 @@ impl Statement {
         match self {
             Statement::Query(_) => Scope::Read,
             Statement::Write(Write::Insert { .. }) => Scope::Write,
-            Statement::Write(_) => Scope::Admin,
+            Statement::Write(_) | Statement::ExplainWrite(_) => Scope::Admin,
         }
     }
 }
@@ -246,6 +248,17 @@ pub fn parse_with(sql: &str, views: &Views) -> Result<Statement> {
     if let Some(query) = past::describe_history(&tokens).or(create_as::as_alter_table(sql, &tokens))
     {
         return parse(&query);
+    }
+
+    if let [first, rest @ ..] = &tokens[..]
+        && create_as::is_word(&first.token, "explain")
+        && let Some("update" | "delete" | "truncate" | "alter") =
+            verb_of_write(&Vec::from_iter(rest.iter().map(|it| &it.token)))
+    {
+        // Blanks take the word's place, so that errors point to the right one.
+        let end = create_as::offset(sql, first.span.end);
+        let blanks = sql[..end].chars().map(|it| if it == '\n' { it } else { ' ' });
+        return Ok(Statement::ExplainWrite(String::from_iter(blanks) + &sql[end..]));
     }
 
     if let Some(write) = create_as::parse(sql, &tokens, views)?.or(restore::parse(&tokens)?) {
@@ -456,7 +469,7 @@ fn first_words(tokens: &[TokenWithSpan]) -> String {
         Some("ALTER" | "CREATE" | "DROP" | "SHOW") => {
             format!("{} ...", words.join(" "))
         }
-        Some("EXPLAIN") => "EXPLAIN of anything but a query".to_owned(),
+        Some("EXPLAIN") => "this form of EXPLAIN".to_owned(),
         first => first.unwrap_or_default().to_owned(),
     }
 }

@@ -291,6 +291,13 @@ impl Inspector {
                     clauses.extend(on_conflict.and_then(|it| Some((it.update?.tree, true))));
                     (source, None)
                 }
+                Statement::ExplainWrite(write) => {
+                    let sql = match aspect {
+                        Aspect::Columns => crate::write::EXPLAIN_COLUMNS,
+                        Aspect::Parameters => &write,
+                    };
+                    return Box::pin(self.prepare(sql, None, aspect, seen, permit)).await;
+                }
                 Statement::Write(Write::Update { source, .. }) => {
                     is_update = true;
                     (source, None)

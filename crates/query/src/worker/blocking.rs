@@ -3,6 +3,7 @@
 use std::sync::{Arc, mpsc};
 
 use apiary_exec::error::{Error, ErrorKind, Result};
+use apiary_exec::runtime::Class;
 use parking_lot::Mutex;
 use tokio_util::sync::CancellationToken;
 
@@ -11,7 +12,9 @@ use super::{Client, Permit};
 /// Clones share everything.
 #[derive(Debug, Clone)]
 pub(crate) struct BlockingCalls {
-    permit: Permit,
+    client: Client,
+    /// Without one, each call waits for its own.
+    permit: Option<Permit>,
     unwanted: CancellationToken,
     /// The first failure that was not the fault of the rows, such as the worker's death.
     failure: Arc<Mutex<Option<Error>>>,
@@ -31,7 +34,14 @@ impl Client {
 
 impl BlockingCalls {
     pub(crate) fn new(permit: Permit) -> BlockingCalls {
-        BlockingCalls { permit, unwanted: CancellationToken::new(), failure: Arc::default() }
+        let calls = BlockingCalls::with_a_permit_each(permit.client().clone());
+        BlockingCalls { permit: Some(permit), ..calls }
+    }
+
+    /// For work that spends long between its calls.
+    pub(crate) fn with_a_permit_each(client: Client) -> BlockingCalls {
+        let (permit, unwanted, failure) = Default::default();
+        BlockingCalls { client, permit, unwanted, failure }
     }
 
     /// Waits for `work`, which makes these calls. Dropping the future cancels them. If the work fails
@@ -50,14 +60,23 @@ impl BlockingCalls {
     }
 
     /// Blocks this thread until `calls` have been made.
-    pub(crate) fn make<T, F>(&self, calls: impl FnOnce(Permit) -> F) -> apiary_table::Result<T>
+    pub(crate) fn make<T, F>(
+        &self,
+        calls: impl FnOnce(Permit) -> F + Send + 'static,
+    ) -> apiary_table::Result<T>
     where
         T: Send + 'static,
         F: Future<Output = Result<T>> + Send + 'static,
     {
-        let calls = self.unwanted.clone().run_until_cancelled_owned(calls(self.permit.clone()));
+        let (client, permit) = (self.client.clone(), self.permit.clone());
+        let calls = self.unwanted.clone().run_until_cancelled_owned(async move {
+            match permit {
+                Some(permit) => calls(permit).await,
+                None => calls(client.admit(Class::Light).await?).await,
+            }
+        });
         let cancelled = || Err(Error::new(ErrorKind::Unavailable, "the statement has ended"));
-        self.permit.client().block_on(calls).flatten().unwrap_or_else(cancelled).map_err(|error| {
+        self.client.block_on(calls).flatten().unwrap_or_else(cancelled).map_err(|error| {
             if error.kind() != ErrorKind::Invalid {
                 self.failure.lock().get_or_insert_with(|| error.clone());
             }

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use super::defined;
 use crate::engine::Engine;
 use crate::request::Request;
-use crate::worker::{Call, Context, Permit, Session};
+use crate::worker::{Call, Client, Context, Permit, Session};
 
 impl Engine {
     pub(super) async fn alter_table(
@@ -38,9 +38,10 @@ impl Engine {
         } else {
             let definition = Json(Arc::clone(snapshot.definition()));
             let Json(changes) = permit.call(PlanAlteration { alter, definition }).await?;
+            let client = permit.client().clone();
             drop(permit);
             if !changes.columns.is_empty() {
-                return self.change_columns(request, &snapshot, changes, key).await;
+                return self.change_columns(request, snapshot, changes, key, &client).await;
             }
             let alteration = changes.alteration;
             self.tables.check_alteration(&snapshot, &alteration).await?;
@@ -55,9 +56,10 @@ impl Engine {
     async fn change_columns(
         &self,
         request: &Request,
-        table: &Snapshot,
-        TableChanges { columns, alteration }: TableChanges,
+        table: Snapshot,
+        changes: TableChanges,
         key: Option<IdempotencyKey>,
+        client: &Client,
     ) -> Result<Option<Ack>> {
         table.definition().require(TableKind::Table, table.name())?;
         if request.transaction.is_some() {
@@ -66,7 +68,12 @@ impl Engine {
             ));
         }
         let rewrite = Box::pin(async {
-            defined(self.tables.change_columns(table, &columns, &alteration, key).await.map(Some))
+            let (table, pieces) =
+                self.share_column_changes(request, table, &changes, client).await?;
+            let TableChanges { columns, alteration } = &changes;
+            let change =
+                self.tables.change_columns(&table, columns, alteration, key, pieces.as_ref());
+            defined(change.await.map(Some))
         });
         match &self.swarm {
             Some(swarm) => swarm.follow_work(request, rewrite).await,
@@ -77,8 +84,8 @@ impl Engine {
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct PlanAlteration {
-    alter: AlterTable,
-    definition: Json<Arc<Definition>>,
+    pub(super) alter: AlterTable,
+    pub(super) definition: Json<Arc<Definition>>,
 }
 
 impl Call for PlanAlteration {

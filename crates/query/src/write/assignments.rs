@@ -69,6 +69,10 @@ impl Assignments {
         self.values.iter().map(|(at, _)| self.inputs.field(*at).name().clone()).collect()
     }
 
+    pub(super) fn values(&self) -> impl Iterator<Item = &Arc<dyn PhysicalExpr>> {
+        self.values.iter().map(|(_, value)| value)
+    }
+
     /// The columns that become of `rows`, which have passed the condition, and then those that are returned from their matches.
     pub(super) fn apply(&self, rows: &RecordBatch) -> Result<RecordBatch> {
         let seen = self.condition.as_queries_see(rows)?;

@@ -2,7 +2,7 @@
 
 use std::hash::{BuildHasher, RandomState};
 
-use apiary_exec::error::{Error, Result};
+use apiary_exec::error::{Error, ErrorKind, Result};
 use datafusion::execution::memory_pool::MemoryReservation;
 use hashbrown::HashTable;
 
@@ -51,6 +51,21 @@ impl ByteMap {
         }
         places.insert_unique(hash(&place), place, hash);
         Ok(())
+    }
+
+    /// All the entries in order, unless they take more than `most_bytes`.
+    pub(super) fn entries_within(&self, most_bytes: usize) -> Option<Vec<u8>> {
+        (self.chunks.iter().map(Vec::len).sum::<usize>() <= most_bytes).then_some(())?;
+        let mut entries = Vec::from_iter(self.places.iter().map(|&it| entry_at(&self.chunks, it)));
+        entries.sort_unstable();
+        postcard::to_stdvec(&entries).ok()
+    }
+
+    /// Inserts the [entries](ByteMap::entries_within) of another.
+    pub(super) fn insert_all(&mut self, entries: &[u8]) -> Result<()> {
+        let entries: Vec<(&[u8], &[u8])> = postcard::from_bytes(entries)
+            .map_err(|error| Error::new(ErrorKind::Internal, error.to_string()))?;
+        entries.into_iter().try_for_each(|(key, value)| self.insert_if_absent(key, value))
     }
 
     fn append(&mut self, key: &[u8], value: &[u8]) -> Result<Place> {

@@ -39,6 +39,7 @@ use datafusion::sql::parser::Statement as Tree;
 
 use super::matches::Matches;
 use super::returning::returned_from_others;
+use super::shared::answers::Notebook;
 
 /// A subquery's answer becomes a list of constants.
 const MOST_SUBQUERY_ROWS: usize = 100_000;
@@ -96,6 +97,10 @@ impl Where {
         self.schema == other.schema
             && self.predicate.as_ref() == other.predicate.as_ref()
             && has_same_matches
+    }
+
+    pub(super) fn predicate(&self) -> &Arc<dyn PhysicalExpr> {
+        &self.predicate
     }
 
     pub(super) fn looked_up_types(&self) -> &[DataType] {
@@ -295,6 +300,14 @@ pub(super) fn first_subquery(expr: &Expr) -> Option<&Expr> {
 
 /// The first column of the first rows of `subquery`.
 async fn values(
+    state: &SessionState,
+    subquery: &Subquery,
+    most: usize,
+) -> Result<Vec<ScalarValue>> {
+    Notebook::of(state).values(run_subquery(state, subquery, most)).await
+}
+
+async fn run_subquery(
     state: &SessionState,
     subquery: &Subquery,
     most: usize,

@@ -68,7 +68,7 @@ impl Engine {
         };
         old.iter().try_for_each(|old| old.definition().require(kind, &name))?;
 
-        let (catalog, session) = self.pin_for_rewrite(request, &source, &permit).await?;
+        let (catalog, session) = self.pin_for_rewrite(request, &source, &permit, None).await?;
         let Columns(described) =
             permit.call(DescribeQuery { session, tree: source.tree.clone() }).await?;
         let (columns, zone) = (renamed(&described, &aliases)?, &request.time_zone);

@@ -1,4 +1,4 @@
-//! `DELETE`.
+//! A `DELETE` that stays on one node and is committed at once. Any other is [held](super::update) first.
 
 use std::sync::Arc;
 
@@ -6,17 +6,15 @@ use apiary_exec::error::{Error, ErrorKind, Result};
 use apiary_exec::runtime::Class;
 use apiary_exec::wire::Held;
 use apiary_planner::catalog::{Catalog, ReadSnapshot};
-use apiary_planner::sql::{Source, Statement, Write};
-use apiary_table::{Ack, Condition, IdempotencyKey, TableName, Transaction};
+use apiary_planner::sql::{Source, Write};
+use apiary_table::{Ack, Condition, IdempotencyKey, TableName};
 use datafusion::sql::parser::Statement as Tree;
-use futures::StreamExt;
-use futures::channel::mpsc;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
+use super::change::parse_write;
 use super::condition::Where;
 use super::remote::PlannedCondition;
-use super::returning::Returning;
 use super::{Report, explained, target};
 use crate::engine::Engine;
 use crate::request::Request;
@@ -31,22 +29,27 @@ impl Engine {
         key: Option<IdempotencyKey>,
         permit: Permit,
         report: &mut Report,
-    ) -> Result<Ack> {
+    ) -> Result<Option<Ack>> {
         // Whole files pass through memory.
         let class = permit.class().max(Class::Heavy);
         let permit = permit.exchange(class).await?;
-        if let Some(transaction) = &request.transaction {
-            return self.hold_delete(request, transaction, table, source, &permit, report).await;
+        let (catalog, condition) = self.plan_delete(request, source, &permit, None).await?;
+        let (condition, view) =
+            (condition.expect("there is no earlier one"), target(&catalog, table)?);
+        if self.may_share(view)
+            && self.swarm_to_rewrite(&condition.candidates(view, &permit).await?).is_some()
+        {
+            drop((catalog, condition));
+            let write = parse_write(request, &permit).await?;
+            return Box::pin(self.change_rows(request, write, key, permit, report)).await;
         }
         let calls = BlockingCalls::new(permit.clone());
-        let (catalog, condition) = self.plan_delete(request, source, &permit, None).await?;
-        let condition = condition.expect("there is no earlier one").through(&calls);
+        let condition = condition.through(&calls);
         let first =
             (target(&catalog, table)?.clone(), Arc::clone(&condition) as Arc<dyn Condition>);
         let planned = Mutex::new((catalog, condition));
         let replan = || async {
-            let Statement::Write(Write::Delete { source, .. }) = permit.parse(&request.sql).await?
-            else {
+            let Write::Delete { source, .. } = parse_write(request, &permit).await? else {
                 return Err(Error::new(ErrorKind::Internal, "a DELETE was read in two ways"));
             };
             let earlier = Some(planned.lock().1.planned.condition.clone());
@@ -61,38 +64,7 @@ impl Engine {
         let delete = self.tables.delete_as_planned(first, replan, key, permit.memory_bytes());
         let ack = calls.during(delete).await?;
         report.versions = planned.lock().0.versions();
-        Ok(ack)
-    }
-
-    pub(super) async fn hold_delete(
-        &self,
-        request: &Request,
-        transaction: &Transaction,
-        table: &TableName,
-        source: Source,
-        permit: &Permit,
-        report: &mut Report,
-    ) -> Result<Ack> {
-        let (calls, returning) =
-            (BlockingCalls::new(permit.clone()), Returning::new(source.returning.clone()));
-        let (catalog, condition) = self.plan_delete(request, source, permit, None).await?;
-        let condition = condition.expect("there is no earlier one").through(&calls);
-        let matched = condition.planned.condition.clone();
-        let (view, (deleted, mut old_rows)) = (target(&catalog, table)?, mpsc::channel(0));
-        let deleted = returning.is_wanted().then_some(deleted);
-        let note = async {
-            while let Some(rows) = old_rows.next().await {
-                returning.note(rows)?;
-            }
-            Result::Ok(())
-        };
-        let delete =
-            calls.during(transaction.delete(view, condition, permit.memory_bytes(), deleted));
-        let ((), rows) = tokio::try_join!(biased; note, delete)?;
-        report.returned =
-            returning.answer_of_matches(request, &catalog, Some(matched), permit).await?;
-        report.versions = catalog.versions();
-        Ok(Ack { version: view.version(), rows })
+        Ok(Some(ack))
     }
 
     /// The condition is `None` if it is the same as the `earlier` one.
@@ -103,21 +75,24 @@ impl Engine {
         permit: &Permit,
         earlier: Option<Held<Where>>,
     ) -> Result<(Catalog, Option<PlannedCondition>)> {
-        let (catalog, session) = self.pin_for_rewrite(request, &source, permit).await?;
+        let (catalog, session) = self.pin_for_rewrite(request, &source, permit, None).await?;
         let Source { tree, returning, .. } = source;
         let plan = permit.call(PlanCondition { session, tree, returning, earlier });
         explained(&catalog, plan).await.map(|condition| (catalog, condition))
     }
 
-    /// The tables of a `DELETE` or an `UPDATE`, and a session in which to plan it.
+    /// The tables of a `DELETE` or an `UPDATE`, and a session in which to plan it. They are the newest
+    /// versions, unless others have been `read` before.
     pub(super) async fn pin_for_rewrite(
         &self,
         request: &Request,
         source: &Source,
         permit: &Permit,
+        read: Option<&ReadSnapshot>,
     ) -> Result<(Catalog, Session)> {
+        let none = ReadSnapshot::default();
         let catalog =
-            Catalog::pin(&self.tables, &source.needs, &ReadSnapshot::default(), None).await?;
+            Catalog::pin(&self.tables, &source.needs, read.unwrap_or(&none), None).await?;
         permit.write_out_views(&request.sql, source, &catalog).await?;
         // Only now, so that a statement by itself takes nothing in the catalog to be of the future.
         self.fix_now(request, permit);

@@ -23,6 +23,7 @@ use datafusion::physical_plan::execute_stream;
 use futures::TryStreamExt;
 
 use super::byte_map::ByteMap;
+use super::shared::answers::{self, Notebook};
 
 pub(super) struct Matches {
     /// The positions of the columns that the condition names.
@@ -52,15 +53,19 @@ impl Matches {
         let outputs = outputs.map(|(at, expr)| expr.alias(format!("output {at}")));
         let plan = LogicalPlanBuilder::from(rows).project(outputs)?.build()?;
         refuse_if_volatile(&plan)?;
-        let mut batches =
-            execute_stream(state.create_physical_plan(&plan).await?, state.task_ctx())?;
+        let query = state.create_physical_plan(&plan).await?;
 
-        let (output, values_at) =
-            (batches.schema(), columns.len()..plan.schema().fields().len() - 1);
+        let (output, values_at) = (query.schema(), columns.len()..plan.schema().fields().len() - 1);
         let keys = Encoder::new(columns.iter().map(|&at| schema.field(at).data_type()))?;
         let values = Encoder::new(values_at.clone().map(|at| output.field(at).data_type()))?;
         let memory = MemoryConsumer::new("Matches").register(&state.runtime_env().memory_pool);
         let mut found = ByteMap::new(memory);
+        let notebook = Notebook::of(state);
+        if let Some(entries) = notebook.recall()? {
+            found.insert_all(&entries)?;
+            return Ok(Matches { columns, keys, values, found });
+        }
+        let mut batches = execute_stream(query, state.task_ctx())?;
         while let Some(batch) = batches.try_next().await? {
             let its_keys = keys.encode(&batch.columns()[..columns.len()], batch.num_rows())?;
             let its_values =
@@ -69,6 +74,7 @@ impl Matches {
                 found.insert_if_absent(key.data(), value.data())?;
             }
         }
+        notebook.note(|| found.entries_within(answers::MOST_BYTES));
         Ok(Matches { columns, keys, values, found })
     }
 

@@ -3,11 +3,13 @@
 mod alter;
 mod assignments;
 mod byte_map;
+mod change;
 mod condition;
 mod create;
 mod create_as;
 mod delete;
 mod drop;
+mod explain;
 mod hold;
 mod if_exists;
 mod insert;
@@ -16,6 +18,7 @@ mod materialized_view;
 mod on_conflict;
 mod remote;
 mod returning;
+mod shared;
 pub(crate) mod transaction;
 mod update;
 
@@ -30,14 +33,16 @@ use arrow::datatypes::Schema;
 use futures::{FutureExt, StreamExt, TryFutureExt, stream};
 
 pub(crate) use self::alter::PlanAlteration;
+pub(crate) use self::change::{Assign, PlanChange};
 pub(crate) use self::create::PlanColumns;
 pub(crate) use self::create_as::DescribeQuery;
 pub(crate) use self::delete::PlanCondition;
+pub(crate) use self::explain::EXPLAIN_COLUMNS;
 pub(crate) use self::materialized_view::CheckMaterialized;
 pub(crate) use self::on_conflict::{PlanConflictUpdate, ResolveConflicts};
 pub(crate) use self::remote::{FindCandidates, TestRows};
 pub(crate) use self::returning::ReturnRows;
-pub(crate) use self::update::{Assign, PlanUpdate};
+pub(crate) use self::shared::RewriteRunner;
 use apiary_exec::error::{Error, ErrorKind, Result};
 use apiary_exec::runtime::rewrites::Rewrites;
 use apiary_planner::catalog::Catalog;
@@ -160,12 +165,14 @@ impl Engine {
                     ));
                     ack.await.map(Some)
                 }
-                Write::Delete { table, source } if source.returning.is_none() => {
+                Write::Delete { table, source }
+                    if source.returning.is_none() && transaction.is_none() =>
+                {
                     let delete =
                         Box::pin(self.delete(request, &table, source, key, permit, report));
                     match &self.swarm {
-                        Some(swarm) => swarm.follow_work(request, delete).await.map(Some),
-                        None => delete.await.map(Some),
+                        Some(swarm) => swarm.follow_work(request, delete).await,
+                        None => delete.await,
                     }
                 }
                 write @ (Write::Update { .. } | Write::Delete { .. }) => {

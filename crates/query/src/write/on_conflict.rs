@@ -56,7 +56,7 @@ impl Engine {
         source.needs.held.clone_from(&needs.held);
         source.needs.unread.clone_from(&needs.unread);
         source.needs.transaction.clone_from(&needs.transaction);
-        let (catalog, session) = self.pin_for_rewrite(request, &source, permit).await?;
+        let (catalog, session) = self.pin_for_rewrite(request, &source, permit, None).await?;
         let planned =
             explained(&catalog, permit.call(PlanConflictUpdate { session, tree: source.tree }))
                 .await?;

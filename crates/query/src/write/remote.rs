@@ -9,10 +9,10 @@ use arrow::array::{ArrayRef, AsArray, BooleanArray, RecordBatch};
 use serde::{Deserialize, Serialize};
 
 use super::condition::Where;
-use crate::worker::{BlockingCalls, Call, Context};
+use crate::worker::{BlockingCalls, Call, Context, Permit};
 
 /// A condition that the worker has planned.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct PlannedCondition {
     pub(super) condition: Held<Where>,
     columns: Vec<usize>,
@@ -21,6 +21,17 @@ pub(crate) struct PlannedCondition {
 impl PlannedCondition {
     pub(super) fn new(condition: Arc<Where>) -> PlannedCondition {
         PlannedCondition { columns: condition.columns(), condition: Held::shared(condition) }
+    }
+
+    /// In the node: the files of `snapshot` that may have a matching row.
+    pub(super) async fn candidates(
+        &self,
+        snapshot: &Snapshot,
+        permit: &Permit,
+    ) -> Result<Vec<Arc<DataFile>>> {
+        let (condition, copy) = (self.condition.clone(), permit.client().copy_of(snapshot).await?);
+        let keys = permit.call(FindCandidates { condition, snapshot: copy }).await?;
+        Ok(keys.iter().filter_map(|key| snapshot.file(key).cloned()).collect())
     }
 
     /// In the node: this, to be tested by means of `calls`.
@@ -36,16 +47,11 @@ pub(super) struct RemoteCondition {
 
 impl Condition for RemoteCondition {
     fn candidates(&self, snapshot: &Snapshot) -> Vec<Arc<DataFile>> {
-        let (condition, ours) = (self.planned.condition.clone(), snapshot.clone());
-        let keys = self.calls.make(|permit| async move {
-            let snapshot = permit.client().copy_of(&ours).await?;
-            permit.call(FindCandidates { condition, snapshot }).await
-        });
-        match keys {
-            Ok(keys) => keys.iter().filter_map(|key| snapshot.file(key).cloned()).collect(),
-            // It is always right to test every file. If the worker is dead, the first test will say so.
-            Err(_) => snapshot.files().cloned().collect(),
-        }
+        let (planned, ours) = (self.planned.clone(), snapshot.clone());
+        let files =
+            self.calls.make(|permit| async move { planned.candidates(&ours, &permit).await });
+        // It is always right to test every file. If the worker is dead, the first test will say so.
+        files.unwrap_or_else(|_| snapshot.files().cloned().collect())
     }
 
     fn test(&self, rows: &RecordBatch) -> apiary_table::Result<BooleanArray> {

@@ -22,6 +22,7 @@ mod rare_forms;
 mod repairs;
 mod series_copies;
 mod series_order;
+mod shared_rewrites;
 mod spill_pool;
 mod stops;
 mod stories;

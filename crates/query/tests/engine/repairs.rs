@@ -138,7 +138,10 @@ async fn settled_hint(node: &Node, last: u64) -> (String, Bytes) {
 
 impl History {
     async fn of(steps: &[Step], has_key: bool) -> History {
-        let node = &Node::start(&store());
+        History::made_by(&Node::start(&store()), steps, has_key).await
+    }
+
+    async fn made_by(node: &Node, steps: &[Step], has_key: bool) -> History {
         let key = if has_key { "PRIMARY KEY" } else { "" };
         run(node, &format!("CREATE TABLE r (id BIGINT {key}, v INT, note VARCHAR)")).await;
         let mut expired = steps.contains(&Expire).then(BTreeSet::new);
@@ -763,6 +766,22 @@ async fn whatever_is_lost_of_any_history_each_row_is_there_once_or_reported() {
         let damage = || damages[below(damages.len())](below(usize::MAX));
         let history = History::of(&steps, has_key).await;
         history.lose_each(|| vec![way(Harm::Gone), way(damage())]).await;
+    }
+}
+
+#[tokio::test]
+async fn whatever_is_lost_around_rewrites_by_the_swarm_each_row_is_there_once_or_reported() {
+    for seed in seeds() {
+        let env = apiary_bucket::Env::simulated(seed);
+        let below = |end: usize| env.random_u64() as usize % end;
+        let mut choices = vec![Insert, CompactSome, Delete, Update, UpdateAll, UpdateAll, Upsert];
+        choices.extend([Mixture, AddTag, DropColumn, Rename, Widen, Restore(1), Restore(3)]);
+        choices.extend((seed % 2 == 1).then_some(Expire));
+        let middle = (0..4).map(|_| choices[below(choices.len())]);
+        let steps = Vec::from_iter([Insert, Insert].into_iter().chain(middle).chain([Insert]));
+        println!("seed {seed}: {steps:?}");
+        let history = History::made_by(&Node::sharing(&store()), &steps, below(2) == 0).await;
+        history.lose_each(|| vec![Way::numbered(env.random_u64())]).await;
     }
 }
 

@@ -1,5 +1,8 @@
 //! Held writes and `UPDATE`, while compaction and other writers change the table under them.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
 use apiary_lab::peers::{Postgres, Rows};
 use apiary_lab::queries::random;
 use apiary_query::{Request, Result};
@@ -50,21 +53,30 @@ impl Node {
         table: &TableName,
         is_taken: impl Fn(&DataFile) -> bool,
     ) {
-        let snapshot = self.tables.snapshot(table).await.unwrap();
+        self.try_to_compact(table, is_taken).await.unwrap();
+    }
+
+    pub(crate) async fn try_to_compact(
+        &self,
+        table: &TableName,
+        is_taken: impl Fn(&DataFile) -> bool,
+    ) -> Result<()> {
+        let snapshot = self.tables.snapshot(table).await?;
         let (definition, inputs) = (
             snapshot.definition(),
             Vec::from_iter(snapshot.files().filter(|it| is_taken(it)).cloned()),
         );
         if inputs.is_empty() {
-            return;
+            return Ok(());
         }
-        let (mut compaction, contents) = self.tables.compact(&snapshot, inputs).await.unwrap();
+        let (mut compaction, contents) = self.tables.compact(&snapshot, inputs).await?;
         let batches = contents.into_iter().rev().flat_map(|file| file.batches().unwrap());
         let batches = Vec::from_iter(batches.map(|batch| batch.unwrap()));
         let mut file = SortedFile::new(definition, None, None, 0).unwrap();
         file.write(&concat_batches(&batches[0].schema(), &batches).unwrap()).unwrap();
-        compaction.add(file).await.unwrap();
-        compaction.commit().await.unwrap();
+        compaction.add(file).await?;
+        compaction.commit().await?;
+        Ok(())
     }
 }
 
@@ -104,14 +116,31 @@ impl Maker {
 /// rows that arrive after a statement are not touched by it.
 #[tokio::test]
 async fn held_writes_and_updates_leave_the_rows_that_postgres_leaves() {
-    let (postgres, store) = (Postgres::start().await.unwrap(), store());
-    let (node, rival) = (Node::start(&store), Node::start(&store));
+    compare_with_postgres(Node::start(&store()), 0..120).await;
+}
+
+#[tokio::test]
+async fn they_do_so_too_if_the_swarm_rewrites_their_files() {
+    let node = Node::sharing(&store());
+    // Whatever a task fails to do, the statement's own node would do in silence.
+    let (store, receipts) = (node.store.clone(), Arc::new(AtomicUsize::new(0)));
+    let count = Arc::clone(&receipts);
+    store.damage_writes(move |key, bytes| {
+        count.fetch_add(usize::from(key.starts_with("hints/t/receipts/")), Relaxed);
+        Some(bytes)
+    });
+    compare_with_postgres(node, 120..140).await;
+    assert!(receipts.load(Relaxed) > 100);
+}
+
+async fn compare_with_postgres(node: Node, seeds: std::ops::Range<u64>) {
+    let (postgres, rival) = (Postgres::start().await.unwrap(), Node::start(&node.store));
     let all = "SELECT * FROM t ORDER BY id";
     let rows_in = async |transaction: Option<&Transaction>| {
         let answer = node.engine.execute(request(transaction, all)).await.unwrap();
         Rows::of(&answer.stream.try_collect::<Vec<_>>().await.unwrap(), true).unwrap()
     };
-    for seed in random::seeds(0..120) {
+    for seed in random::seeds(seeds) {
         let mut maker = Maker(ChaCha8Rng::seed_from_u64(seed), Maker::with_correlation);
         let mut setup = Vec::new();
         for table in ["t", "other"] {

@@ -53,6 +53,8 @@ pub struct Append {
     keeps_values: bool,
     /// The mark for its files.
     pub(crate) replacing: Option<Replacing>,
+    /// Whether its uploads give way to other traffic.
+    pub(crate) is_bulk: bool,
     /// If its rows are matched by a key.
     keys: Option<Keys>,
     rows: u64,
@@ -140,6 +142,7 @@ impl Append {
             rule: OnMatch::default(),
             keeps_values: false,
             replacing: None,
+            is_bulk: false,
             rows: 0,
             rows_distinct: 0,
             pending: Vec::new(),
@@ -352,7 +355,9 @@ impl Append {
 
     async fn upload(&mut self, file: FileBuilder) -> Result<()> {
         let file = file.marked(self.replacing.as_ref());
-        let upload = Upload::of_new_rows(&self.table, &self.writer, &self.definition, file).await?;
+        let bucket = if self.is_bulk { self.bucket().bulk() } else { self.bucket().clone() };
+        let upload = Upload::through(&bucket, &self.table, &self.writer, &self.definition, file);
+        let upload = upload.await?;
         self.keep(upload);
         Ok(())
     }

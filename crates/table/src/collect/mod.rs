@@ -14,7 +14,8 @@
 //! 2. reads the [pins](pin), *after* that, and takes the last checkpoint that none of them is before;
 //! 3. deletes the ledger before that checkpoint, and the files that the rule gives up for its state;
 //! 4. deletes the commit requests, the manifests, the runs of keys and the parts of their index that the newest state has no use for;
-//! 5. raises the watermark past what has lain uncommitted for long enough, for a later round to delete.
+//! 5. raises the watermark past what has lain uncommitted for long enough, for a later round to delete. It stays
+//!    below what an unfinished statement [holds](crate::rewrite::Receipts).
 //!
 //! Each deletion rests on a fact that stays true for ever. A round can therefore stop anywhere, run
 //! beside any number of others, or have its requests land a day late. Listings only propose what to
@@ -318,8 +319,8 @@ impl Round<'_> {
         }
         let Pinned { oldest_version, lowest_base_version } = self.pinned().await?;
         let watermark = oldest_version.map_or(aged, |pinned| pinned.min(aged)).next();
-        let watermark =
-            lowest_base_version.map_or(watermark, |base_version| base_version.min(watermark));
+        let held = Box::pin(self.table.collect_receipts(self.now)).await?;
+        let watermark = lowest_base_version.into_iter().chain(held).fold(watermark, Version::min);
         if watermark > head.watermark || watermark == head.next {
             self.update_head_hint().await?;
             let request = Request::new(None, Operation::Condemn(watermark));

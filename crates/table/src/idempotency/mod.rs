@@ -55,6 +55,10 @@ impl IdempotencyKey {
         IdempotencyKey::new(key, false)
     }
 
+    pub(crate) fn name_of_statement(query_id: &str) -> KeyName {
+        IdempotencyKey::for_statement(query_id, "").key.name
+    }
+
     fn new(key: Key, outlives_table: bool) -> IdempotencyKey {
         let (meant_for, found_in, scope, follows, transcript) = Default::default();
         IdempotencyKey { key, outlives_table, meant_for, found_in, scope, follows, transcript }

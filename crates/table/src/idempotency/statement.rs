@@ -473,6 +473,11 @@ impl Table {
         Ok(used.get(&key.name).copied())
     }
 
+    /// Whether the statement whose key has this `name` has come to any end.
+    pub(crate) async fn has_used(&self, name: KeyName) -> Result<bool> {
+        Ok(Box::pin(self.use_of(Key { name, content: Default::default() })).await?.is_some())
+    }
+
     /// What the request with `key` was told, if it has been applied.
     pub(crate) async fn ack_of(&self, key: Key) -> Result<Option<Ack>> {
         let used = Box::pin(self.use_of(key)).await?.filter(|used| used.key == key);

@@ -4,7 +4,8 @@
 //! (`journal/changing-columns.md`). After a rewrite the table is like any other, and so nothing that reads files,
 //! statistics, summaries or keys has to know of earlier columns.
 //!
-//! The node that was asked converts each file, and offers the ledger the copies together with the new definition.
+//! The node that was asked converts each file, or has the swarm make [pieces](super::pieces), and
+//! offers the ledger the copies together with the new definition.
 //! The ledger takes them only if they stand for all of the table's files. Under steady ingest there are always
 //! newer ones, so the [committer](crate::commit) converts the last few itself. If they are too many for it, this
 //! node goes round again for those that it has not done.
@@ -24,8 +25,8 @@ use crate::data_file::{FileBuilder, Handling};
 use crate::definition::{Conversion, new_id};
 use crate::ledger::Outcome;
 use crate::{
-    Alteration, ColumnChange, Contents, DataFile, Error, IdempotencyKey, Incompressible, Pin,
-    Result, Snapshot, SortedLayout, Tables, Version,
+    Alteration, ColumnChange, Contents, DataFile, Definition, Error, IdempotencyKey,
+    Incompressible, Pieces, Pin, Result, Snapshot, SortedLayout, Tables, Version,
 };
 
 const CONCURRENT_FILES: usize = 16;
@@ -34,15 +35,34 @@ const MOST_ROUNDS: usize = 30;
 const SHORT_ROUND: Duration = Duration::from_secs(60);
 
 impl Tables {
+    /// Fails if [`Tables::change_columns`] would, before it had read any file.
+    pub async fn check_column_changes(
+        &self,
+        snapshot: &Snapshot,
+        changes: &[ColumnChange],
+        alteration: &Alteration,
+    ) -> Result<()> {
+        let (before, env) = (snapshot.definition(), self.member().bucket().env());
+        let after = before.changed(changes, alteration, new_id(env))?;
+        self.check_materialized_views(snapshot.name(), before, Some(&after)).await
+    }
+
     /// Makes `changes`, and then `alteration`, to the table of which `snapshot` is a version, all in one version.
+    /// Only the files that have no [`Pieces`] are converted here.
     pub async fn change_columns(
         &self,
         snapshot: &Snapshot,
         changes: &[ColumnChange],
         alteration: &Alteration,
         key: Option<IdempotencyKey>,
+        pieces: Option<&Pieces>,
     ) -> Result<Version> {
         let (table, env) = (self.table(snapshot.name()), self.member().bucket().env());
+        let copies = pieces.iter().flat_map(|it| it.of(snapshot)).filter_map(|(file, piece)| {
+            let copy = Upload::of_piece(table.clone(), piece.files().next()?.clone());
+            Some((file.path().to_owned(), copy))
+        });
+        let copies = copies.collect();
         let mut rewrite = Rewrite {
             tables: self,
             files: Deletion::new(self, snapshot.name(), usize::MAX).await?,
@@ -51,7 +71,7 @@ impl Tables {
             alteration,
             new_id: new_id(env),
             key,
-            copies: BTreeMap::new(),
+            copies,
             pins: vec![self.pin(snapshot)],
             rounds: 0,
         };
@@ -77,6 +97,17 @@ impl Tables {
         };
         table.release_right_of_way(Party::Delete).await;
         outcome
+    }
+}
+
+impl Definition {
+    pub(super) fn changed(
+        &self,
+        changes: &[ColumnChange],
+        alteration: &Alteration,
+        id: Uuid,
+    ) -> Result<Arc<Definition>> {
+        Ok(Arc::new(self.with_columns_changed(changes, id)?.altered(alteration)?))
     }
 }
 
@@ -110,8 +141,7 @@ impl Rewrite<'_> {
         } else if self.rounds > MOST_ROUNDS {
             return Err(Error::Conflicted(name.clone()));
         }
-        let after = before.with_columns_changed(self.changes, self.new_id)?;
-        let after = Arc::new(after.altered(self.alteration)?);
+        let after = before.changed(self.changes, self.alteration, self.new_id)?;
         self.tables.check_materialized_views(name, &before, Some(&after)).await?;
         let conversion = Arc::new(Conversion::new(before, after));
 
@@ -146,7 +176,7 @@ impl Rewrite<'_> {
 
 impl Deletion {
     /// The path of `file`, and an uploaded copy. That keeps its age and, if it can, its place in the layout.
-    async fn convert(
+    pub(super) async fn convert(
         &self,
         file: Arc<DataFile>,
         conversion: &Arc<Conversion>,

@@ -60,7 +60,7 @@ pub(crate) struct Deletion {
 }
 
 /// What is to become of a file.
-enum Fate {
+pub(super) enum Fate {
     Kept,
     Dropped,
     Replaced(Upload),
@@ -323,6 +323,10 @@ impl Deletion {
         self.swapper.swap(snapshot, Reason::Delete, remove.into_iter(), uploads, key).await
     }
 
+    pub(super) fn memory_bytes(&self) -> usize {
+        self.memory_bytes as usize
+    }
+
     /// Waits for the memory to copy `file`.
     pub(super) async fn room_for(
         &self,
@@ -333,7 +337,7 @@ impl Deletion {
         self.memory.acquire_many(bytes as u32).await.ok()
     }
 
-    async fn judge(
+    pub(super) async fn judge(
         &self,
         file: &Arc<DataFile>,
         definition: &Arc<Definition>,

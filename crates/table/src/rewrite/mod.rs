@@ -12,6 +12,8 @@
 mod columns;
 mod compaction;
 mod delete;
+mod pieces;
+mod receipts;
 mod reserved;
 mod restore;
 mod retention;
@@ -27,6 +29,9 @@ use futures::future::try_join_all;
 pub use self::compaction::{Compaction, Input, SortedFile};
 pub use self::delete::Condition;
 pub(crate) use self::delete::{Deletion, rewriting_bytes};
+pub(crate) use self::pieces::Piece;
+pub use self::pieces::{Assignment, Pieces, Remaking};
+pub use self::receipts::{Fingerprint, Receipts};
 pub use self::retention::Ageing;
 pub(crate) use self::tally::Tally;
 pub(crate) use self::turns::{Party, claim_of, hold_floor};

@@ -2,6 +2,8 @@
 
 use std::sync::Arc;
 
+use apiary_bucket::Bucket;
+
 use crate::commit::commit_request::Request;
 use crate::commit::withheld;
 use crate::commit::{Decision, Writer};
@@ -18,11 +20,17 @@ pub(crate) struct Upload {
     pub(crate) add: Option<Add>,
     /// Holds the watermark below it, unless the pin of an earlier upload does that.
     pub(crate) pin: Option<Pin>,
+    /// Whether it is of a [piece](super::pieces), and so is left to the collector.
+    is_shared: bool,
 }
 
 impl Upload {
     pub(super) fn new(table: Arc<Table>, add: Add, pin: Pin) -> Upload {
-        Upload { table, add: Some(add), pin: Some(pin) }
+        Upload { table, add: Some(add), pin: Some(pin), is_shared: false }
+    }
+
+    pub(super) fn of_piece(table: Arc<Table>, add: Add) -> Upload {
+        Upload { table, add: Some(add), pin: None, is_shared: true }
     }
 
     /// Uploads rows as they were written. They get their summaries when they are compacted.
@@ -32,8 +40,19 @@ impl Upload {
         definition: &Definition,
         file: FileBuilder,
     ) -> Result<Upload> {
+        Upload::through(&table.ledger.bucket, table, writer, definition, file).await
+    }
+
+    /// The same, at the pace of `bucket`.
+    pub(crate) async fn through(
+        bucket: &Bucket,
+        table: &Arc<Table>,
+        writer: &Writer,
+        definition: &Definition,
+        file: FileBuilder,
+    ) -> Result<Upload> {
         let (origin, pin) = table.begin_upload(writer, Pin::wait_for_new_rows(definition)).await?;
-        let (add, _) = file.upload(&table.ledger.bucket, &table.ledger.table, origin).await?;
+        let (add, _) = file.upload(bucket, &table.ledger.table, origin).await?;
         Ok(Upload::new(table.clone(), add, pin))
     }
 
@@ -76,7 +95,7 @@ impl Upload {
 
 impl Drop for Upload {
     fn drop(&mut self) {
-        if let Some(add) = self.add.take() {
+        if let Some(add) = self.add.take().filter(|_| !self.is_shared) {
             self.table.discard_soon(vec![add]);
         }
     }

@@ -252,7 +252,7 @@ impl Transaction {
         // From here on a version may add the files, so they are no longer ours to delete.
         let offered = BTreeSet::from_iter(held.files().map(|file| &file.path));
         if !offered.is_empty() {
-            self.with_uploads(&held, |paths| paths.retain(|path| !offered.contains(path)));
+            self.with_uploads(&held, |it| it.paths.retain(|path| !offered.contains(path)));
         }
         let decision = writer.submit(request).await;
         let is_turned_down = match &decision {
@@ -281,7 +281,7 @@ impl Transaction {
     /// Makes the files of `held` ours to delete again, once no ledger can add them.
     pub(super) fn take_files_back(&self, held: &Held) {
         if held.files().next().is_some() {
-            self.with_uploads(held, |paths| paths.extend(held.files().map(|it| it.path.clone())));
+            self.with_uploads(held, |it| it.paths.extend(held.files().map(|it| it.path.clone())));
         }
     }
 

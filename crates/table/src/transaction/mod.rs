@@ -27,6 +27,7 @@ mod id;
 mod joint;
 mod keys;
 mod pages;
+mod pieces;
 mod redo;
 mod relocate;
 mod replace;
@@ -96,6 +97,8 @@ pub struct Savepoint {
 #[derive(Debug)]
 struct Uploads {
     paths: BTreeSet<String>,
+    /// The files that it holds of [pieces](crate::Pieces). It never deletes those.
+    of_pieces: BTreeSet<String>,
     /// Keeps those files, and the committed ones that they replace.
     _pin: Pin,
 }
@@ -475,24 +478,25 @@ impl Transaction {
     /// Makes it this transaction's duty to commit `file` or delete it.
     fn own(&self, held: &Held, mut file: Upload) -> Option<Add> {
         let file = file.add.take()?;
-        self.with_uploads(held, |paths| _ = paths.insert(file.path.clone()));
+        self.with_uploads(held, |it| _ = it.paths.insert(file.path.clone()));
         Some(file)
     }
 
-    fn with_uploads(&self, held: &Held, change: impl FnOnce(&mut BTreeSet<String>)) {
+    fn with_uploads(&self, held: &Held, change: impl FnOnce(&mut Uploads)) {
         let pin = || Pin::soon(self.0.tables.member(), &held.name, held.first_read);
         let mut uploads = self.0.uploads.lock();
         let uploads = uploads.entry(held.name.clone());
-        change(
-            &mut uploads.or_insert_with(|| Uploads { paths: BTreeSet::new(), _pin: pin() }).paths,
-        );
+        let (paths, of_pieces) = Default::default();
+        change(uploads.or_insert_with(|| Uploads { paths, of_pieces, _pin: pin() }));
     }
 }
 
 impl Drop for Shared {
     fn drop(&mut self) {
         let uploads = self.uploads.get_mut().iter();
-        let keys = uploads.flat_map(|(name, it)| it.paths.iter().map(|path| name.file_key(path)));
+        let keys = uploads.flat_map(|(name, it)| {
+            it.paths.difference(&it.of_pieces).map(|path| name.file_key(path))
+        });
         let (keys, bucket) = (Vec::from_iter(keys), self.tables.member().bucket());
         if !keys.is_empty() {
             let deleter = bucket.clone();

@@ -42,7 +42,8 @@ async fn writers_that_never_pause_do_not_starve_a_rename_and_each_batch_counts_o
                 sleep(seconds(12)).await;
                 let (table, nothing_else) = (node.snapshot().await, Alteration::default());
                 let changes = [ColumnChange::Rename(old.into(), new.into())];
-                let change = node.tables.change_columns(&table, &changes, &nothing_else, None);
+                let change =
+                    node.tables.change_columns(&table, &changes, &nothing_else, None, None);
                 timeout(seconds(30), change).await.expect("it ends").expect("it succeeds");
             }
             is_done.set(true);

@@ -130,8 +130,7 @@ async fn compare(node: &Node, views: &[(String, String)], when: &str) {
     }
 }
 
-async fn follow(views: &[(String, String)]) {
-    let node = Node::start(&store());
+async fn follow(node: Node, views: &[(String, String)]) {
     node.make_views(&Vec::from_iter(views.iter().map(|(query, _)| &**query))).await;
     compare(&node, views, "with no rows").await;
     node.add_batch(1).await;
@@ -161,7 +160,8 @@ async fn follow(views: &[(String, String)]) {
 async fn generated_views_have_the_values_and_types_of_their_queries() {
     for seed in random::seeds(0..2) {
         let dice = Env::simulated(seed);
-        follow(&Vec::from_iter((0..VIEWS).map(|_| view(&dice)))).await;
+        let node = if seed % 2 == 0 { Node::start(&store()) } else { Node::sharing(&store()) };
+        follow(node, &Vec::from_iter((0..VIEWS).map(|_| view(&dice)))).await;
     }
 }
 
@@ -180,5 +180,6 @@ async fn fractions_local_times_and_names_mean_what_they_do_in_the_query() {
             "*",
         ),
     ];
-    follow(&views.map(|(query, read)| (query.to_owned(), read.to_owned()))).await;
+    follow(Node::start(&store()), &views.map(|(query, read)| (query.to_owned(), read.to_owned())))
+        .await;
 }
