@@ -40,6 +40,7 @@ paths:
                 summaries: {type: boolean, default: true, description: Whether summaries may stand in for raw rows.}
                 histograms: {type: boolean, default: true, description: Whether histograms of values are among those.}
                 partials: {type: boolean, default: true, description: Whether partial results are kept and read.}
+                unattended: {type: boolean, default: false, description: Whether it goes on and is committed if its client hangs up. That needs a query_id and an admin token.}
             example: {sql: "SELECT field, avg(moisture) FROM readings GROUP BY field", query_id: q1}
       responses:
         "200":

@@ -18,7 +18,7 @@ A drop alone could just leave the column out of the schema. But a sensor that st
 One mechanism serves all three, and after it no reader, ours included, has anything new to know.
 
 **The cost** is the table's bytes, down and up one node's link. By arithmetic, 200 GB takes 30 hours through a shed's 15 Mbit/s, and more with the copies by series. Sharing the
-files among nodes as a job would divide that by the number of sheds. That is not built.
+files among nodes [as a job](rewriting-with-the-swarm.md) divides that by the number of sheds.
 
 ## Ending it while writes go on
 

@@ -98,6 +98,7 @@ pub(crate) const KINDS: &[Kind] = &[
     kind("hints/<t>/right-of-way-delete", "hints/t/right-of-way-delete", Planted("delete"), CostsOnlyTime),
     kind("-upkeep", "hints/t/right-of-way-upkeep", Planted("upkeep"), CostsOnlyTime),
     kind("-repair", "hints/t/right-of-way-repair", Planted("repair"), CostsOnlyTime),
+    kind("hints/<t>/receipts/<statement>-<name>", "hints/t/receipts/000000000000000000000000000000aa-plan.json", Planted("{}"), CostsOnlyTime),
     kind("hints/<t>/upkeep", "hints/*/upkeep", All, CostsOnlyTime),
     kind("hints/<t>/outline", "hints/*/outline", All, CostsOnlyTime),
     kind("hints/<t>/manifest-list", "hints/t/manifest-list", Planted("{}"), CostsOnlyTime),

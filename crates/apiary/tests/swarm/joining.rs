@@ -330,6 +330,29 @@ async fn a_long_write_is_joined_and_is_not_committed_while_nobody_waits() -> Res
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_unattended_write_is_committed_though_nobody_waits() -> Result<()> {
+    let (rig, write) = (nodes_with_a_table(1).await?, "DELETE FROM t WHERE x % 2 = 0");
+    let client = rig.node(0).client().timeout(PATIENCE);
+    let uploads = Match::any().verb(Verb::Put).key("tables/t/data/*");
+    let mut upload = rig.proxy().trap(uploads, Stage::BeforeStore);
+    let body = serde_json::json!({ "sql": write, "query_id": "w", "unattended": true });
+    tokio::select! {
+        answer = client.request(reqwest::Method::POST, "/v1/sql").json(&body).send() => bail!("it was not held: {answer:?}"),
+        _ = upload.caught() => {}
+    }
+    sleep(Duration::from_secs(1)).await;
+    drop(upload);
+    for _ in 0..100 {
+        if client.sql_patiently(SUM).await?.lines() == ["10100"] {
+            ensure!(client.sql_with_id(write, "w").await?.lines() == ["100"]);
+            return Ok(());
+        }
+        sleep(Duration::from_millis(300)).await;
+    }
+    bail!("it was not committed")
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_long_write_is_applied_once_if_it_returns_to_its_node_or_that_has_died() -> Result<()> {
     let resend_to = async |node| {
         let (rig, write) = (nodes_with_a_table(2).await?, "UPDATE t SET x = x + 1 WHERE x % 2 < 2");

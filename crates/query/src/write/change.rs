@@ -106,11 +106,10 @@ impl Engine {
         let plan = PlanChange { session, tree, returning: returning.clone(), is_update, answers };
         let Planned { condition, set, recipe: planned } =
             explained(&catalog, permit.call(plan)).await?;
-        // Neither its time zone nor anything else in its text need show in the plan as that is printed.
-        let planned = planned.map(|it| Recipe {
-            fingerprint: fingerprint(&(it.fingerprint, &request.sql, &request.time_zone)),
-            ..it
-        });
+        // The plan as it is printed shows neither the table nor the columns that are set.
+        let statement = (view.definition().id.as_bytes(), &request.sql, &request.time_zone);
+        let planned = planned
+            .map(|it| Recipe { fingerprint: fingerprint(&(it.fingerprint, statement)), ..it });
         if recipe
             .is_some_and(|it| Some(it.fingerprint) != planned.as_ref().map(|it| it.fingerprint))
         {

@@ -106,7 +106,8 @@ fn is_receipt(key: &str) -> bool {
 fn finished_files(store: &SimStore) -> BTreeSet<String> {
     let receipts = Vec::from_iter(store.contents(RECEIPTS).into_values());
     let is_named = |key: &String| {
-        receipts.iter().any(|it| String::from_utf8_lossy(it).contains(&key["tables/t/".len()..]))
+        let added = format!(r#""path":"{}""#, &key["tables/t/".len()..]);
+        receipts.iter().any(|it| String::from_utf8_lossy(it).contains(&added))
     };
     store.contents(DATA).into_keys().filter(is_named).collect()
 }
@@ -195,13 +196,15 @@ async fn the_files_of_a_statement_that_is_cancelled_or_forgotten_are_collected()
         let store = store();
         Node::with_table(&store).await.die_in(CORRECT, 4).await;
         let (node, receipts) = (Node::sharing(&store), store.contents(RECEIPTS));
+        let left = node.unnamed_files().await;
+        assert!(left.len() >= 8, "{left:?}");
         if is_cancelled {
             node.tables.cancel("id").await.unwrap();
         } else {
             node.collect_over(24).await;
         }
         node.collect_over(1).await;
-        assert_eq!(node.unnamed_files().await, BTreeSet::new());
+        assert_eq!(&node.unnamed_files().await & &left, BTreeSet::new());
         assert_eq!(store.contents(RECEIPTS), BTreeMap::new());
 
         // Receipts that land late name files that are gone.

@@ -5,8 +5,8 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use apiary_bucket::Task;
-use apiary_query::{Account, Answer, Compute, Engine, Error, ErrorKind, Request, User};
+use apiary_bucket::{Env, Task};
+use apiary_query::{Account, Answer, Compute, Engine, Error, ErrorKind, Request, Scope, User};
 use arrow::error::ArrowError;
 use async_stream::{stream, try_stream};
 use axum::Extension;
@@ -16,6 +16,7 @@ use axum::http::header::{ACCEPT, ACCEPT_ENCODING, CONTENT_ENCODING};
 use axum::http::{HeaderMap, HeaderName};
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
+use futures::channel::oneshot;
 use futures::future::Either;
 use futures::stream::FuturesOrdered;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
@@ -50,6 +51,8 @@ struct Statement {
     summaries: Option<bool>,
     histograms: Option<bool>,
     partials: Option<bool>,
+    #[serde(default)]
+    unattended: bool,
 }
 
 pub(super) async fn run(
@@ -64,7 +67,7 @@ pub(super) async fn run(
     let is_near = peer.ip().to_canonical().is_loopback();
     let encoding = compress::negotiate(&list(&headers, ACCEPT_ENCODING), is_near);
     let (body, _reservation) = receive(&node, scope, body, MAX_STATEMENT_BYTES).await?;
-    let Statement { sql, query_id, summaries, histograms, partials } =
+    let Statement { sql, query_id, summaries, histograms, partials, unattended } =
         serde_json::from_slice(&body).map_err(|error| {
             let shape = r#"{"sql": "...", "query_id": "optional"}"#;
             let error = error.to_string();
@@ -95,7 +98,10 @@ pub(super) async fn run(
         sender: Some(pass.sender("http", None)),
         account: account.clone(),
     };
-    let answer = node.engine.execute_joinably(request).await?;
+    let answer = match unattended {
+        true => execute_unattended(node.engine.clone(), request, &front.env).await?,
+        false => node.engine.execute_joinably(request).await?,
+    };
     let timing = account.profile().to_string();
     let versions = versions_header(&answer.versions);
     let notice = answer.notice().map(|it| [("apiary-notice", it.to_owned())]);
@@ -124,6 +130,23 @@ pub(super) async fn run(
     ];
     let compressed = encoding.map(|encoding| [(CONTENT_ENCODING, encoding.name())]);
     Ok((headers, compressed, notice, body).into_response())
+}
+
+/// Runs `request` to its end even if its client hangs up.
+async fn execute_unattended(
+    engine: Engine,
+    request: Request,
+    env: &Env,
+) -> Result<Answer, ApiError> {
+    request.scope.require(Scope::Admin)?;
+    if request.query_id.is_none() {
+        let message = "an unattended statement needs a query_id, by which to learn its outcome";
+        return Err(ApiError::new(Code::InvalidRequest, message));
+    }
+    let (reply, answer) = oneshot::channel();
+    env.spawn(async move { drop(reply.send(engine.execute(request).await)) }).detach();
+    let ended = |_| Error::new(ErrorKind::Unavailable, "the statement was interrupted");
+    Ok(answer.await.map_err(ended)??)
 }
 
 /// All the values of a header that may be given more than once.

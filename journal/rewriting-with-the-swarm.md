@@ -1,0 +1,55 @@
+# Rewriting with the whole swarm
+
+## The problem
+
+An `UPDATE`, a `DELETE` and a change of columns rewrote their files on the node that was asked. By projection, correcting one sensor's three weeks on the farm was 105 GB through one
+shed's uplink, in 38 hours, and a cut or a death lost all of it. The farm has forty uplinks.
+
+## What moves
+
+The options were weighed by reasoning. Only the chosen ones were built.
+
+| option | why not |
+| --- | --- |
+| Each task commits its own file, as a merge does | Readers would see half a correction, and a cancel could not be undone. |
+| Deletion vectors, or column mapping | Polars and PyArrow [refuse](changing-columns.md) the second, and every summary would have to know of the first. |
+| A record in the ledger for a rewrite that is under way | A new format, and a new state for repair, backup and `RESTORE` to meet. |
+| **Tasks only make files, and the statement's node commits them as its own** | Chosen. The ledger has no new rule, and there is no new kind of version. |
+
+A *piece* is what becomes of one file: a copy, and for an `UPDATE` the new rows. It follows from that file and the change alone, so it is right whoever made it and whenever.
+A large `DELETE` now goes the way of an `UPDATE`, through a transaction. Its own way starts again after a conflict, which with `now()` would throw away every piece; a transaction finds the rows again instead.
+
+## The same change on every node
+
+A plan cannot travel, so each task plans the text again. Running the subqueries again would have each node repeat the join with the large table, and one with a `LIMIT` could answer otherwise.
+So their answers travel, up to 1 MiB, with the value of `now()`. A fingerprint of the text, the answers and the compiled expressions guards the result, and is part of each receipt's key.
+It covers `now()` only where that has become a constant of the plan. So most statements can move on to a newer snapshot, or be sent again, and keep their pieces. The others stay with their first snapshot.
+
+## Who may delete a piece
+
+An upload used to be deleted by whoever was turned down. But two attempts under one id now offer the same files, and the one that is told "repeated" would delete what the other has committed.
+So only the collector deletes them, by [its one rule](one-rule-for-deleting-files.md). The price is that a cancelled statement's files stay for as long as replaced ones do.
+
+| what keeps them meanwhile | against |
+| --- | --- |
+| The node's pin | It ends with the node, and the watermark is only an hour behind. |
+| A job's pins and results | Jobs are swept after twenty minutes, and belong to one build. |
+| **A receipt for each file, and a hold that the collector lists** | One more listing in a round that has garbage. |
+
+Both are hints. If a hold is missed the watermark passes the files, the ledger refuses them, and they are made again. A receipt is believed only if its files are still there.
+
+## Small jobs that overlap
+
+One job with a task for each file would put all seventeen boards of a shed to work. The link is no faster for that, and each board's one place for upkeep would be taken for nine minutes a file.
+Naming a few boards does not help, since idle ones take over waiting tasks. So about six tasks are out for each site, and another job tops them up when half have ended.
+
+## Measured
+
+MEASURED
+
+## What stays on one node
+
+- The statement's subqueries and joins, and the check of a primary key at the commit, which reads the keys of every file of the same times.
+- The commit itself, which names every file. The farm's 16,635 files take 2.6 kB each, so a rename is a request of 46 MB, of the 64 MiB allowed. A transaction holds 32 MiB, which is about 11,800 files of a `DELETE` and
+  fewer of an `UPDATE`. No commit of that size has been tried on a thin link.
+- An `UPDATE` leaves a small file of new rows for each file that it changes, and questions read those until they are merged.
