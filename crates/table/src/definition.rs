@@ -218,7 +218,7 @@ pub struct Alteration {
     expiry: Option<Box<Step>>,
     /// The table's name, and those whose rows it has been given. Only a transaction holds this.
     #[serde(skip)]
-    ancestors: Option<(TableName, Ancestors)>,
+    ancestors: Option<Box<(TableName, Ancestors)>>,
 }
 
 /// A primary key that is to be added to a table.
@@ -236,7 +236,7 @@ impl Alteration {
     }
 
     pub(crate) fn of_ancestors(name: TableName, more: Ancestors) -> Alteration {
-        Alteration { ancestors: Some((name, more)), ..Alteration::default() }
+        Alteration { ancestors: Some(Box::new((name, more))), ..Alteration::default() }
     }
 
     pub(crate) fn of_expiry(step: Step) -> Alteration {
@@ -473,7 +473,7 @@ impl Definition {
     pub fn altered(&self, alteration: &Alteration) -> Result<Definition> {
         match (self.view(), &alteration.alert_state) {
             _ if let Some(step) = &alteration.expiry => return step.apply_to(self),
-            _ if let Some((name, more)) = &alteration.ancestors => {
+            _ if let Some((name, more)) = alteration.ancestors.as_deref() => {
                 return self.with_more_ancestors(name, more);
             }
             (None, None) => {}

@@ -34,7 +34,7 @@ use crate::functions::own::Own;
 use crate::time_series::tests_of_selector;
 
 /// Marks one of the values of a row that is written out and tested for NULL.
-pub const VALUE_IN_ROW: Own = Own::new(
+pub(crate) const VALUE_IN_ROW: Own = Own::new(
     "value_in_row",
     "a value",
     |given| Some((given.to_vec(), given.first().filter(|_| given.len() == 1)?.clone())),

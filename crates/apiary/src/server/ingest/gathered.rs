@@ -26,6 +26,7 @@ const MOST_VERSIONS_JUDGED: usize = 16;
 
 /// What an append answers: the commit, and whether it was an earlier one.
 type Appended = Result<(Ack, bool), Error>;
+type Prepare<'a> = &'a (dyn Fn(&mut Append) + Sync);
 
 impl Ingest {
     /// Commits the batches of rows in `body`, which begins with their manifest.
@@ -154,7 +155,7 @@ impl Ingest {
         &self,
         table: &TableName,
         (points, sent): (&Points, &Points),
-        (prepare, key): (&(dyn Fn(&mut Append) + Sync), Option<IdempotencyKey>),
+        (prepare, key): (Prepare<'_>, Option<IdempotencyKey>),
         (reservation, unapplied): (&Mutex<Reservation>, &Mutex<Rejected>),
     ) -> Appended {
         let (good, all) = (points.clone(), sent.clone());
