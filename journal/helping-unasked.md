@@ -23,17 +23,34 @@ We replayed those records with each option's least delay. That leaves out late h
 | **holders look for themselves** | 3.4 | 41 | a GET for each part |
 
 The last is built, in `unasked.rs`. A holder needs only to be told a time, and reads it from one relay's tally. The relay collects the parts without a claim, and then writes claim and output in one entry.
-The lead by which rounds were dealt early, and the racing of boards on trial, are gone.
+It applies where tasks have five parts or fewer, which is a scan of up to about three months. Larger ones keep to rounds.
 
 ## In the simulation
 
-RESULTS
+`late_tasks_of_short_scans_…` in `crates/swarm/tests/jobs/uneven.rs` has two months' tiles, a tenth of the boards slow, and hiccups somewhat worse than the farm's. Each figure is one seed of 20 scans, two at a time.
+
+| short scans, `APIARY_TEST_SHEDS=40` (700 boards) | before | after |
+| --- | --- | --- |
+| wait from the posting, s | 5.5, 5.9, 5.4, 5.4 | 4.8, 5.1 |
+| last task, median s | 4.7, 5.0, 4.3, 4.8 | 3.8, 4.2 |
+| tail in nine scans of ten, s | 3.5, 4.2, 3.8, 3.3 | 3.0, 3.5 |
+| GETs | 15,400 to 16,600 | 16,900 |
+| tiles fetched a scan | 9 to 20 | 30 |
+| work, for what was needed | 1.0 | 1.1 |
+
+Eight more runs, of forms that differed in when the relay fetches or in the marks, had waits of 4.6 to 5.1 s. **On 350 boards it gains nothing** (4.9 s for 4.8), since those hear of a round twice as soon.
+So the gain is about 0.6 s, far less than the replay's bound. The sizes of parts were not timed by themselves.
+
+Three smaller changes were not timed at all. Easings go by disk, and the rate of polls counts disks. A large swarm's planner reads who is eased before its first plan, which it nearly always had to make again.
+
+A watched board is now cleared by two good scans, for four. With four and with three, 71 and 72 boards of 350 ended up eased under hiccups, where half as many are slow and the test allows 69. The figures above were taken with four.
 
 ## What lost
 
 | tried | result |
 | --- | --- |
-| Every holder reads a relay's tally, and looks at all its tasks (9f5b068f) | A scan of six months made 18,900 GETs for 13,400, over its test's limit. A holder of over four parts now reads the driver's summary. |
+| Every holder reads a relay's tally, and looks at all its tasks (9f5b068f) | A scan of six months made 18,900 GETs for 13,400, over its test's limit, and was no quicker. |
+| Holders of many parts go by a summary from the driver, or sift their tasks by one (79391b3a and the two commits before it) | The first is as slow as a round: a stuck board's task ended 3 s after the rest. The second was still over the limit on requests. |
 | Earlier marks, and relays that look twice as often | 4.9 and 5.1 s against 5.0 and 5.0, for 1,000 GETs more. |
 | Fetching a late holder's part after half a usual task (57d95075) | About 0.2 s quicker, but it fetched 48 tiles a scan, and some on even boards. |
 | No fetchers beside slow holders | The first scans to meet slow boards took 11.1 and 11.9 s, against 11.0 and 10.6. They stay. |
