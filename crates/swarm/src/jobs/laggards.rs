@@ -18,7 +18,7 @@ use crate::NodeId;
 /// A task lags if it takes this many times the usual time of its stage, and a margin. Less than that may be chance.
 const SLOW_FACTOR: f64 = 2.5;
 /// Among hundreds it costs little to ease a sound node, and in short scans a slow one lags by less.
-const SLOW_AMONG_MANY: (f64, Duration) = (2.0, Duration::from_millis(200));
+const SLOW_AMONG_MANY: (f64, Duration) = (2.25, Duration::from_millis(200));
 /// There a task is allowed more if it took more of a processor, but only so much: that may be a slow processor.
 const MOST_FOR_MORE_WORK: f64 = 2.0;
 /// To rest a node may move its share of the data to other caches, so that takes more.

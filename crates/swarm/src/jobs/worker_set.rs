@@ -40,8 +40,8 @@ const LONGEST_REST_SECONDS: u32 = 960;
 /// Each node has a time of its own in this range, so that few are tried again at once.
 const FIRST_EASE_SECONDS: Range<u32> = 120..240;
 const LONGEST_EASE_SECONDS: u32 = 3_600;
-/// A slow board does not lag in every scan, so a node is watched until it has done well in so many. More would ease many sound ones.
-const GOOD_SCANS_TO_CLEAR: u8 = 2;
+/// A slow board lags in only one scan of three, so a node is watched until it has done well in so many.
+const GOOD_SCANS_TO_CLEAR: u8 = 4;
 
 /// About one node in this many can be resting. If more lag, the fault is not theirs.
 const NODES_PER_REST: usize = 4;
@@ -299,11 +299,11 @@ mod tests {
     }
 
     #[test]
-    fn a_node_is_eased_if_it_lags_in_a_later_scan_before_two_have_gone_well() {
+    fn a_node_is_eased_if_it_lags_in_a_later_scan_before_four_have_gone_well() {
         assert_eq!(next((Watch, 0, 0), -1, Some(Ease)), Ruling::Stands);
-        assert_eq!(next((Watch, 0, 1), 9_000, Some(Ease)), Ruling::Begins(Ease, 120));
-        assert_eq!(next((Watch, 0, 0), 5, None), Ruling::Improves);
-        assert_eq!(next((Watch, 0, 1), 5, None), Ruling::Cleared);
+        assert_eq!(next((Watch, 0, 3), 9_000, Some(Ease)), Ruling::Begins(Ease, 120));
+        assert_eq!(next((Watch, 0, 2), 5, None), Ruling::Improves);
+        assert_eq!(next((Watch, 0, 3), 5, None), Ruling::Cleared);
     }
 
     #[test]
