@@ -44,7 +44,7 @@ So the gain is about 0.6 s, far less than the replay's bound. The sizes of parts
 Three smaller changes were not timed at all. Easings go by disk, and the rate of polls counts disks. A large swarm's planner reads who is eased before its first plan, which it nearly always had to make again.
 
 Under hiccups 71 boards of 350 ended up eased, where half as many are slow, the test allows 69 and the old code had 56. We did not find why. Clearing a board after three good scans or two, for four, gave 72 and 70.
-So a task now lags at 2.25 times the usual time, for 2, which will also find a slow board a little later. The figures above were taken with 2.
+So a task now lags at 2.25 times the usual time, for 2, which will also find a slow board a little later. That left 45 eased, on one seed. The figures above were taken with 2.
 
 ## What lost
 
