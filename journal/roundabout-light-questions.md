@@ -33,6 +33,7 @@ Each question went to a new node without a card. Processor time is the least of 
 | `DISTINCT` goes where repeats change nothing | latest rows of `SELECT DISTINCT *` | 5,711, 229, 967 | 11, 0.1, 15 |
 | | its extremes by the day | 5,602, 673, 6,359 | 36, 2.1, 27 |
 | A search goes below `DISTINCT` | the ten hottest distinct rows | 793, 85, 2,490 | 31, 1.6, 72 |
+| | the twenty saltiest under a crop, a held-out question that was released after this was built | 1,098, 87, 601 | 227, 4.9, 119 |
 | Whether a count is 0 is told by an extreme | `count(*) FILTER (WHERE battery < 3.3) > 0` | 250, 361, 698 | 50, 6.2, 32 |
 | | `farm-moisture-gauge/2` | 18, 0.5, 16 | 11, 0.3, 11 |
 | Error codes that were made NULL go by bands | `max_by(nullif(moisture, -999), ts)` | 474, 108, 2,019 | 15, 0.3, 17 |
@@ -53,6 +54,7 @@ These were **not measured:**
 - A histogram under a limit is expected to skip the zones beyond it, which should keep `salinity-alarms` on one node. It still fetches about 0.5 MB for each day.
 - One side of a join waits for the other only if its summaries cost more than a step. `week-on-week/2` spent 0.4 s in planning, which we take for that wait.
 - Two limits are left to a scan if the cells that span both are over a quarter of the rows, and a million. The search for those cells is still made at each asking.
+- A search also goes below the `DISTINCT` under a ranking window.
 - A guess at the last buckets is tried again at 16 and 256 times the length.
 
 ## What was weighed, and not built

@@ -106,7 +106,10 @@ fn among_ties(planner: &Planner, plan: &LogicalPlan) -> Rewritten {
     let Some(picker) = Picker::of(plan)? else { return Ok(None) };
     let between = Above::of(picker.operator, 0);
     let LogicalPlan::Filter(Filter { predicate, .. }) = between.base else { return Ok(None) };
-    let Some(lower) = Picker::of(between.base)? else { return Ok(None) };
+    let lower = Picker::of(between.base)?;
+    let Some(lower) = lower.filter(|it| matches!(it.operator, LogicalPlan::Window(_))) else {
+        return Ok(None);
+    };
     let (Some(to_window), [ties @ Wanted { rows: 1, keeps_ties: true, .. }]) =
         (&lower.above, &lower.wanted[..])
     else {
@@ -180,12 +183,9 @@ impl<'a> Picker<'a> {
     fn of(plan: &'a LogicalPlan) -> Result<Option<Picker<'a>>> {
         let (above, wanted) = match plan {
             LogicalPlan::Sort(Sort { expr, fetch: Some(rows), .. }) => {
-                let (mut above, mut order) = (None, expr.clone());
-                if let Some((to_distinct, keys)) = order_below_distinct(plan, expr)? {
-                    (above, order) = (Some(to_distinct), keys);
-                }
+                let order = expr.clone();
                 (
-                    above,
+                    None,
                     Some(vec![Wanted {
                         groups: Vec::new(),
                         order,
@@ -206,7 +206,33 @@ impl<'a> Picker<'a> {
             _ => return Ok(None),
         };
         let operator = above.as_ref().map_or(plan, |above| above.base);
-        Ok(wanted.map(|wanted| Picker { plan, above, operator, wanted }))
+        wanted.map(|wanted| Picker { plan, above, operator, wanted }.below_distinct()).transpose()
+    }
+
+    /// The same with a `DISTINCT` as its operator, if that is what a sort or a window takes its rows from.
+    fn below_distinct(self) -> Result<Picker<'a>> {
+        let between = Above::of(self.operator, 0);
+        let LogicalPlan::Aggregate(Aggregate { input, group_expr, aggr_expr, .. }) = between.base
+        else {
+            return Ok(self);
+        };
+        if matches!(self.operator, LogicalPlan::Aggregate(_))
+            || !aggr_expr.is_empty()
+            || matches!(group_expr[..], [Expr::GroupingSet(_)])
+            || self.operator.expressions().iter().any(Expr::is_volatile)
+        {
+            return Ok(self);
+        }
+        let keys = LogicalPlan::Projection(Projection::try_new(group_expr.clone(), input.clone())?);
+        let below = |expr: &Expr| inline_through(&keys, between.inline(expr)?);
+        let mut wanted = self.wanted.clone();
+        for Wanted { groups, order, .. } in &mut wanted {
+            for expr in groups.iter_mut().chain(order.iter_mut().map(|it| &mut it.expr)) {
+                *expr = below(expr)?;
+            }
+        }
+        let above = Some(Above::through_windows(self.plan, 0));
+        Ok(Picker { above, operator: between.base, wanted, ..self })
     }
 
     fn input(&self) -> &'a LogicalPlan {
@@ -273,8 +299,8 @@ impl<'a> Picker<'a> {
         let only_keys = self.wanted.iter().all(|it| it.only_key);
         if !only_keys && self.wanted.iter().all(is_by_reading) {
             let searched = Searched::of(planner, self.input())?;
-            return Ok(match (self.plan, self.operator) {
-                (LogicalPlan::Sort(_), LogicalPlan::Aggregate(distinct)) => {
+            return Ok(match (&self.above, self.operator) {
+                (Some(_), LogicalPlan::Aggregate(distinct)) => {
                     searched.and_then(|it| it.distinct_in(&distinct.group_expr))
                 }
                 _ => searched,
@@ -341,25 +367,6 @@ impl<'a> Picker<'a> {
             None => Ok(operator),
         }
     }
-}
-
-/// The way from `sort` down to a `DISTINCT`, if it has one below it, and its `order` in terms of the input of that.
-fn order_below_distinct<'a>(
-    sort: &'a LogicalPlan,
-    order: &[SortExpr],
-) -> Result<Option<(Above<'a>, Vec<SortExpr>)>> {
-    let above = Above::of(sort, 0);
-    let LogicalPlan::Aggregate(Aggregate { input, group_expr, aggr_expr, .. }) = above.base else {
-        return Ok(None);
-    };
-    if !aggr_expr.is_empty() || matches!(group_expr[..], [Expr::GroupingSet(_)]) {
-        return Ok(None);
-    }
-    let keys = LogicalPlan::Projection(Projection::try_new(group_expr.clone(), input.clone())?);
-    let order =
-        order.iter().map(|it| Ok(it.with_expr(inline_through(&keys, above.inline(&it.expr)?)?)));
-    let order = order.collect::<Result<_>>()?;
-    Ok(Some((above, order)))
 }
 
 impl Wanted {

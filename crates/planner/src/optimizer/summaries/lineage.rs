@@ -354,6 +354,11 @@ impl<'a> Above<'a> {
         Above::passing(top, input, |it| matches!(it, LogicalPlan::Filter(_)))
     }
 
+    /// Like [`Above::of`], and going through windows too.
+    pub(super) fn through_windows(top: &'a LogicalPlan, input: usize) -> Above<'a> {
+        Above::passing(top, input, |it| matches!(it, LogicalPlan::Window(_)))
+    }
+
     fn passing(top: &'a LogicalPlan, input: usize, also: fn(&LogicalPlan) -> bool) -> Above<'a> {
         let (mut layers, mut base) = (Vec::new(), top.inputs()[input]);
         while matches!(base, LogicalPlan::Projection(_) | LogicalPlan::SubqueryAlias(_))

@@ -47,3 +47,21 @@ async fn rows_are_read_only_for_the_cells_that_span_both_limits() {
         assert_eq!(plan.contains("span both limits"), reads_rows, "{plan}");
     }
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn limits_that_most_cells_span_are_left_to_a_scan_whose_result_is_kept() {
+    let node = empty_farm().await;
+    for day in 0..8 {
+        node.must(&format!(
+            "INSERT INTO readings (ts, field, sensor, moisture)
+             SELECT to_timestamp({day} * 86400 + n / 2), n % 2, 's' || n % 2, CASE WHEN {day} < 7 THEN sin(n) ELSE sin(n) + n / 86400 * 18 - 9 END
+             FROM range(172800) AS numbers(n)"
+        ))
+        .await;
+        compact_into(&node, Some(day * 24..day * 24 + 24)).await;
+    }
+    let sql = "SELECT count(DISTINCT date_trunc('hour', ts)) FROM readings
+               WHERE moisture BETWEEN 0.1 AND 0.1001";
+    let plan = check_request(&node, Request { sql: sql.into(), ..Request::default() }).await;
+    assert!(plan.contains("kept from earlier") && !plan.contains("span both limits"), "{plan}");
+}

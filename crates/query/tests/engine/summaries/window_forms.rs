@@ -131,6 +131,9 @@ async fn repeated_rows_are_left_in_only_where_they_change_nothing() {
         (&format!("SELECT ts, depth FROM {clean} QUALIFY row_number() OVER (PARTITION BY $key ORDER BY ts) < 4"), false),
         (&format!("SELECT DISTINCT ts, sensor, moisture FROM $rows {top}, sensor LIMIT 5"), true),
         (&format!("SELECT DISTINCT ts, moisture FROM $rows {top} LIMIT 3"), true),
+        (&format!("SELECT DISTINCT moisture, ts, sensor, crop FROM $rows r JOIN fields USING (field) WHERE area < 1 {top}, sensor LIMIT 4"), true),
+        (&format!("SELECT ts, sensor, moisture FROM {clean} QUALIFY row_number() OVER ({top}, sensor) <= 4"), true),
+        (&format!("SELECT ts, sensor FROM {clean} QUALIFY rank() OVER (PARTITION BY $key {top}) <= 2 AND sensor = 's1'"), true),
     ])
     .await;
 }
