@@ -45,11 +45,36 @@ Naming a few boards does not help, since idle ones take over waiting tasks. So a
 
 ## Measured
 
-MEASURED
+    python crates/lab/src/bench/correction.py load target/release STORE
+    python crates/lab/src/bench/correction.py run target/release STORE --cut 120
+
+An `UPDATE` of one sensor rewrites 61 files of 773 MB, and uploads 1,448 MB with their copies by series. That is 193 s of four sheds' uplinks on `rural-queued`. The links were true. The sheds had six boards
+and not seventeen, the files a third of the farm's size, and each shed a seventh of its true share. There were no cards, and all nodes shared four cores of a loaded machine. Each row is one run.
+
+| | time | of bytes / all uplinks |
+| --- | --- | --- |
+| 24 nodes, and one shed cut off from 30 s to 150 s | 355 s | 1.84 |
+| the same on nodes with more memory, whose compaction merged 40 times meanwhile | stopped at 500 s, in its second round | 2,326 MB of both were stored by then, at 1.6 |
+| bcca14fe, on 12 such larger nodes with empty cards, and no cut | stopped at 60%, after 1,350 s | about 12 |
+
+| in the first run | count | median | p90 | longest |
+| --- | --- | --- | --- | --- |
+| look-ups and routine questions, before | 36 | 0.24 s | 0.34 s | 0.45 s |
+| meanwhile | 605 | 0.30 s | 0.42 s | 0.67 s |
+| `INSERT` of one row, before | 10 | 2.0 s | 3.1 s | 3.1 s |
+| meanwhile | 187 | 1.5 s | 1.9 s | 2.6 s |
+
+Only 34 MB were uploaded in vain. `EXPLAIN` said five minutes.
+
+**A wrong guess** was that a few boards fill a link. In the simulation one paced board gets 70% of it. Here one got about a third, and six about 60%. More tasks for each site, topped up sooner, should be faster, and have not been tried.
+The first runs, with three boards to a shed, were slower still: the boards were stocking their empty cards, and an upload gives way to the delay of either direction.
+
+Compaction does not wait for a rewrite that may last hours. Where it replaces a file, that piece is wasted and the new file is done in the next round, so the progress that is shown can fall.
 
 ## What stays on one node
 
 - The statement's subqueries and joins, and the check of a primary key at the commit, which reads the keys of every file of the same times.
 - The commit itself, which names every file. The farm's 16,635 files take 2.6 kB each, so a rename is a request of 46 MB, of the 64 MiB allowed. A transaction holds 32 MiB, which is about 11,800 files of a `DELETE` and
   fewer of an `UPDATE`. No commit of that size has been tried on a thin link.
+- A statement that stays with its first snapshot begins again if retention drops one of its files meanwhile.
 - An `UPDATE` leaves a small file of new rows for each file that it changes, and questions read those until they are merged.

@@ -19,6 +19,8 @@ from contextlib import contextmanager
 from typing import Any
 
 SENSORS, SECONDS, SHEDS = 2500, 9600, 4
+# Nodes with more than those that loaded the table would merge its files again.
+MEMORY = "384MiB"
 START = 1_780_012_800
 UPLINK_BYTES_PER_S = 15e6 / 8
 CORRECTION = "UPDATE readings SET a = a + 1 WHERE sensor = 's42'"
@@ -27,10 +29,13 @@ LIGHT = [
     "SELECT * FROM readings WHERE sensor = 's{0}' ORDER BY ts DESC LIMIT 1",
     "SELECT date_trunc('hour', ts), avg(b) FROM readings WHERE field = {0} % 40 GROUP BY 1",
 ]
+# When each began, and how long it took.
+Waits = list[tuple[float, float]]
 
 
 def call(url: str, body: dict[str, Any] | None = None) -> Any:
-    request = urllib.request.Request(url, body and json.dumps(body).encode(), {"Content-Type": "application/json"})
+    data = json.dumps(body).encode() if body else None
+    request = urllib.request.Request(url, data, {"Content-Type": "application/json"})
     try:
         return json.load(urllib.request.urlopen(request))
     except urllib.error.HTTPError as error:
@@ -58,7 +63,7 @@ def rows(first: int, seconds: int) -> str:
 
 
 def load(options: argparse.Namespace) -> None:
-    flags = ["--nodes", "3", "--profile", "direct", "--store-dir", options.store, "--", "--memory", "384MiB"]
+    flags = ["--nodes", "3", "--profile", "direct", "--store-dir", options.store, "--", "--memory", MEMORY]
     with cluster(options.binaries, *flags) as (_, [node, *_]):
         ask(
             node,
@@ -74,7 +79,7 @@ def load(options: argparse.Namespace) -> None:
         print(table)
 
 
-def keep_asking(nodes: list[str], statement: str | None, waits: list[tuple[float, float]], end: threading.Event) -> None:
+def keep_asking(nodes: list[str], statement: str | None, waits: Waits, end: threading.Event) -> None:
     while not end.wait(random.expovariate(0.5)):
         began = time.monotonic()
         try:
@@ -84,24 +89,28 @@ def keep_asking(nodes: list[str], statement: str | None, waits: list[tuple[float
             waits.append((began, float("inf")))
 
 
-def describe(waits: list[tuple[float, float]], first: float, last: float) -> str:
+def describe(waits: Waits, first: float, last: float) -> str:
     times = sorted(wait for began, wait in waits if first <= began < last) or [float("nan")]
     return f"{len(times)}: median {times[len(times) // 2]:.2f}, p90 {times[len(times) * 9 // 10]:.2f}, most {times[-1]:.2f}"
 
 
 def run(options: argparse.Namespace) -> None:
     flags = ["--nodes", str(options.nodes), "--sites", str(SHEDS), "--profile", "rural-queued"]
-    flags += ["--store-from", options.store, "--", "--memory", "640MiB", "--threads", "2"]
+    flags += ["--store-from", options.store, "--", "--memory", MEMORY, "--threads", "2"]
+    # Empty cards would be stocked meanwhile, which the farm did long ago.
+    flags += ["--cache-size", "0"]
     with cluster(options.binaries, *flags) as (control, nodes):
         node, cut = nodes[0], {"site": f"shed-{SHEDS - 1}"}
         reachable = [it for number, it in enumerate(nodes) if number % SHEDS < SHEDS - 1]
         for it in nodes:
             ask(it, LIGHT[1].format(0))
-        end, questions, writes = threading.Event(), [], []
+        end = threading.Event()
+        questions: Waits = []
+        writes: Waits = []
         write = "INSERT INTO readings VALUES (now(), 2, 's2', 0, 0, 0, 0)"
-        for work in [(None, questions)] * 4 + [(write, writes)] * 2:
+        for work in [(None, questions), (None, questions), (write, writes)] * 2:
             threading.Thread(target=keep_asking, args=(reachable, *work, end), daemon=True).start()
-        time.sleep(40)
+        time.sleep(20)
         if options.cut:
             threading.Timer(30, call, (control, {"do": "cut", "scope": cut, "way": "both"})).start()
             threading.Timer(30 + options.cut, call, (control, {"do": "heal", "scope": cut})).start()
@@ -132,7 +141,7 @@ if __name__ == "__main__":
     parser.add_argument("step", choices=["load", "run"])
     parser.add_argument("binaries")
     parser.add_argument("store")
-    parser.add_argument("--nodes", type=int, default=12)
+    parser.add_argument("--nodes", type=int, default=24)
     parser.add_argument("--cut", type=int, default=0, help="for how many seconds the last shed is cut off")
     parser.add_argument("--sql", default=CORRECTION)
     parser.add_argument("--explain", action=argparse.BooleanOptionalAction, default=True)

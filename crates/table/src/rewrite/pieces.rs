@@ -42,7 +42,7 @@ pub enum Remaking {
     /// The matching rows are deleted, or updated if there is an assignment.
     Rows(Arc<dyn Condition>, Option<Assignment>),
     /// As by [`Tables::change_columns`].
-    Columns(Vec<ColumnChange>, Alteration),
+    Columns(Vec<ColumnChange>, Box<Alteration>),
 }
 
 /// What becomes of one file.
@@ -147,7 +147,7 @@ impl Tables {
             };
             receipts.write(&table, file, &piece).await
         };
-        let making = Vec::from_iter(files.into_iter().map(|file| make(file)));
+        let making = Vec::from_iter(files.into_iter().map(&make));
         stream::iter(making).buffer_unordered(at_once).try_collect().await
     }
 }
@@ -255,6 +255,10 @@ impl Pieces {
             Some(oldest) => self.receipts.hold(&self.table, oldest).await,
             None => Ok(()),
         }
+    }
+
+    pub(crate) fn all(&self) -> impl Iterator<Item = &Piece> {
+        self.gathered.values()
     }
 
     /// Each file of `snapshot` that has one, with it.

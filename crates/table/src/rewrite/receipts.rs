@@ -26,6 +26,7 @@ use crate::{DataFile, IdempotencyKey, Result, TableName, Tables, Version};
 /// As long as an id is.
 const KEPT_FOR: TimeDelta = TimeDelta::hours(24);
 const HOLD: &str = "hold.";
+const PLAN: &str = "plan.json";
 
 /// Equal for two changes only if they make the same of every row.
 pub type Fingerprint = [u8; 16];
@@ -118,7 +119,7 @@ fn prefix(table: &TableName, statement: KeyName) -> String {
 }
 
 fn plan_key(table: &TableName, query_id: &str) -> String {
-    prefix(table, IdempotencyKey::name_of_statement(query_id)) + "plan.json"
+    prefix(table, IdempotencyKey::name_of_statement(query_id)) + PLAN
 }
 
 fn decode<T: DeserializeOwned>(key: &str, bytes: &[u8]) -> Option<T> {
@@ -129,10 +130,10 @@ impl Table {
     /// Deletes the receipts of the statements that are over or given up by `now`, and returns the lowest base version
     /// that the others hold.
     pub(crate) async fn collect_receipts(&self, now: DateTime<Utc>) -> Result<Option<Version>> {
-        let bucket = &self.ledger.bucket;
+        let (bucket, folder) = (&self.ledger.bucket, self.ledger.table.receipts_prefix());
         let mut statements = BTreeMap::<KeyName, Vec<Listed>>::new();
-        for line in bucket.list(&self.ledger.table.receipts_prefix()).await? {
-            if let Some((statement, _)) = parse(&line.key) {
+        for line in bucket.list(&folder).await? {
+            if let Some((statement, _)) = parse(&folder, &line.key) {
                 statements.entry(statement).or_default().push(line);
             }
         }
@@ -141,7 +142,7 @@ impl Table {
             // A date that is far ahead is from before the store's clock was put right.
             let is_recent = lines.iter().any(|it| (now - it.last_modified).abs() < KEPT_FOR);
             if is_recent && !self.has_used(statement).await? {
-                held.extend(lines.iter().filter_map(|it| parse(&it.key)?.1));
+                held.extend(lines.iter().filter_map(|it| parse(&folder, &it.key)?.1));
             } else {
                 garbage.extend(lines.into_iter().map(|it| it.key));
             }
@@ -151,9 +152,33 @@ impl Table {
     }
 }
 
-/// The statement that `key` is of, and the version if it is a hold.
-fn parse(key: &str) -> Option<(KeyName, Option<Version>)> {
-    let (statement, rest) = key.rsplit_once('/')?.1.split_once('-')?;
-    let version = rest.strip_prefix(HOLD).and_then(|it| it.parse().ok()).map(Version);
-    Some((hex::decode(statement).ok()?.try_into().ok()?, version))
+/// The statement that `key` is of, and the version if it is a hold. `None` for any key that no statement writes.
+fn parse(folder: &str, key: &str) -> Option<(KeyName, Option<Version>)> {
+    let hash = |text: &str| KeyName::try_from(hex::decode(text).ok()?).ok();
+    let (statement, name) = key.strip_prefix(folder)?.strip_prefix('/')?.split_once('-')?;
+    let version = name.strip_prefix(HOLD).and_then(|it| it.parse().ok()).map(Version);
+    (version.is_some() || name == PLAN || hash(name).is_some())
+        .then_some((hash(statement)?, version))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_the_keys_that_a_statement_writes_are_taken_for_its_own() {
+        let (table, statement) = (TableName::parse("t").unwrap(), [0xab; 16]);
+        let (folder, ours) = (table.receipts_prefix(), prefix(&table, statement));
+        let parsed = |name: &str| parse(&folder, &format!("{ours}{name}"));
+        assert_eq!(
+            parsed(&format!("{HOLD}{:020}", Version(7))),
+            Some((statement, Some(Version(7))))
+        );
+        for name in [PLAN, &hex::encode([1; 16])] {
+            assert_eq!(parsed(name), Some((statement, None)));
+        }
+        for name in ["notes.txt", "hold.7.bak", "01", "a/plan.json"] {
+            assert_eq!(parsed(name), None);
+        }
+    }
 }

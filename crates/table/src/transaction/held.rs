@@ -18,6 +18,9 @@ use crate::{
     Alteration, DataFile, Definition, Error, NewKey, Result, Snapshot, TableName, Version,
 };
 
+/// For each file that is replaced, and each alteration.
+pub(super) const OVERHEAD_BYTES: usize = 256;
+
 /// Its lists share structure, so that a savepoint costs little.
 #[derive(Debug, Clone)]
 pub(super) struct Held {
@@ -242,7 +245,6 @@ impl Held {
     }
 
     pub(super) fn size_bytes(&self) -> usize {
-        const OVERHEAD_BYTES: usize = 256;
         let columns_bytes = self.definition.as_ref().map_or(0, |it| it.open_bytes());
         OVERHEAD_BYTES * (1 + self.replaced.len() + self.alterations.len())
             + columns_bytes

@@ -44,7 +44,7 @@ async fn what_apiary_did_not_write_is_neither_deleted_nor_taken_for_its_own() ->
     let (zero, md5) = (format!("{:020}", 0), "d41d8cd98f00b204e9800998ecf8427e");
     let folders = "probes notices roster board nodes nodes/cafe jobs statements lanes/readings \
                    keys/readings key-index/readings summaries/readings tables/readings/data \
-                   tables/readings/_delta_log";
+                   tables/readings/_delta_log hints/readings/receipts";
     // Among them are the keys of a swarm whose prefix is one of these folders.
     let names = [
         "calibration.csv".into(),

@@ -52,7 +52,7 @@ struct Order {
 #[derive(Clone, Serialize, Deserialize)]
 enum What {
     Rows { sql: String, time_zone: TimeZone, recipe: Recipe },
-    Columns(Vec<ColumnChange>, Alteration),
+    Columns(Vec<ColumnChange>, Box<Alteration>),
 }
 
 /// What an attempt at a `DELETE` or an `UPDATE` has read, for the next.
@@ -181,7 +181,7 @@ impl Engine {
             return Ok((table, None));
         }
         self.tables.check_column_changes(&table, columns, alteration).await?;
-        let what = What::Columns(columns.clone(), alteration.clone());
+        let what = What::Columns(columns.clone(), Box::new(alteration.clone()));
         let fingerprint = answers::fingerprint(&what);
         let id = request.query_id.as_deref();
         let mut pieces = self.tables.begin_pieces(&table, id, fingerprint).await?;

@@ -1,6 +1,6 @@
 //! Keeping every site's uplink busy with the files of a rewrite.
 //!
-//! What is short is the links, and a few boards fill one. More would only take longer over each file, and keep
+//! What is short is the links, and a few boards fill most of one. More would take longer over each file, and keep
 //! compaction from their one place for upkeep. So the files go out in small jobs, which overlap: whenever half of the
 //! tasks that are out have ended, another job gives each site what it lacks. A fast site thus gets more than a slow one.
 //!
@@ -19,8 +19,8 @@ use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 
-use super::Order;
 use super::task::Wave;
+use super::{Order, What};
 use crate::engine::Engine;
 use crate::worker::Client;
 
@@ -131,6 +131,9 @@ impl Waves<'_> {
         } else if self.out.len() <= wanted / 2 {
             self.pieces.gather_from_other_attempts(self.waiting.make_contiguous()).await?;
             self.waiting.retain(|file| !self.pieces.has(file));
+            if let What::Rows { .. } = self.order.what {
+                self.pieces.check_can_be_held(self.waiting.len())?;
+            }
             self.post(&sites, wanted).await?;
         }
         Ok(())
