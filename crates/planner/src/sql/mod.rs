@@ -124,9 +124,9 @@ impl Statement {
     /// The least that its sender must have.
     pub fn scope(&self) -> Scope {
         match self {
-            Statement::Query(_) => Scope::Read,
+            Statement::Query(_) | Statement::ExplainWrite(_) => Scope::Read,
             Statement::Write(Write::Insert { .. }) => Scope::Write,
-            Statement::Write(_) | Statement::ExplainWrite(_) => Scope::Admin,
+            Statement::Write(_) => Scope::Admin,
         }
     }
 }

@@ -8,7 +8,7 @@ use std::time::Duration;
 use apiary_bucket::sim::SimStore;
 use apiary_bucket::{Env, Verb};
 use apiary_lab::queries::random;
-use apiary_query::{ErrorKind, Spreading};
+use apiary_query::{ErrorKind, Request, Scope, Spreading};
 use apiary_table::TableName;
 use apiary_table::backup::Archive;
 use apiary_table::check::{self, Depth};
@@ -158,6 +158,18 @@ async fn a_small_rewrite_stays_on_its_node() {
         node.ask("EXPLAIN DELETE FROM t WHERE id < 0").await.unwrap(),
         ["rewrite rewrites no file"]
     );
+}
+
+/// Whatever a Postgres client sends that is no write has only that scope.
+#[tokio::test]
+async fn explaining_a_rewrite_takes_only_leave_to_read_and_changes_nothing() {
+    let node = Node::with_table(&store()).await;
+    let files = node.live_files().await;
+    for sql in [CORRECT, "DELETE FROM t", "TRUNCATE t", "ALTER TABLE t DROP at"] {
+        let (sql, scope) = (format!("EXPLAIN {sql}"), Scope::Read);
+        node.engine.execute(Request { sql, scope, ..Request::default() }).await.unwrap();
+    }
+    assert_eq!((node.live_files().await, node.unnamed_files().await), (files, BTreeSet::new()));
 }
 
 #[tokio::test]
