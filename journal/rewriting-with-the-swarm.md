@@ -18,6 +18,8 @@ The options were weighed by reasoning. Only the chosen ones were built.
 
 A *piece* is what becomes of one file: a copy, and for an `UPDATE` the new rows. It follows from that file and the change alone, so it is right whoever made it and whenever.
 A large `DELETE` now goes the way of an `UPDATE`, through a transaction. Its own way starts again after a conflict, which with `now()` would throw away every piece; a transaction finds the rows again instead.
+At first that was its only way. An independent test then starved it with a writer that kept correcting one of its rows, and had it refused for 5,200 wide files, both of which had worked before.
+So it tries the transaction once, and otherwise takes its pieces the old way, which reserves files and holds no list.
 
 ## The same change on every node
 
@@ -74,7 +76,7 @@ Compaction does not wait for a rewrite that may last hours. Where it replaces a 
 ## What stays on one node
 
 - The statement's subqueries and joins, and the check of a primary key at the commit, which reads the keys of every file of the same times.
-- The commit itself, which names every file. The farm's 16,635 files take 2.6 kB each, so a rename is a request of 46 MB, of the 64 MiB allowed. A transaction holds 32 MiB, which is about 11,800 files of a `DELETE` and
-  fewer of an `UPDATE`. No commit of that size has been tried on a thin link.
+- The commit itself, which names every file. The farm's 16,635 files take 2.6 kB each, so a rename is a request of 46 MB, of the 64 MiB allowed. A transaction holds 32 MiB, which is
+  about 8,000 files of an `UPDATE`. No commit of that size has been tried on a thin link.
 - A statement that stays with its first snapshot begins again if retention drops one of its files meanwhile.
 - An `UPDATE` leaves a small file of new rows for each file that it changes, and questions read those until they are merged.

@@ -1,4 +1,4 @@
-//! A `DELETE` that stays on one node and is committed at once. Any other is [held](super::update) first.
+//! A `DELETE` that is committed at once. One in a transaction, or with `RETURNING`, is [held](super::update) first.
 
 use std::sync::Arc;
 
@@ -7,7 +7,7 @@ use apiary_exec::runtime::Class;
 use apiary_exec::wire::Held;
 use apiary_planner::catalog::{Catalog, ReadSnapshot};
 use apiary_planner::sql::{Source, Write};
-use apiary_table::{Ack, Condition, IdempotencyKey, TableName};
+use apiary_table::{Ack, Condition, IdempotencyKey, Pieces, TableName};
 use datafusion::sql::parser::Statement as Tree;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -43,6 +43,21 @@ impl Engine {
             let write = parse_write(request, &permit).await?;
             return Box::pin(self.change_rows(request, write, key, permit, report)).await;
         }
+        let planned = (catalog, condition, None);
+        self.delete_as_planned(request, table, planned, key, permit, report).await.map(Some)
+    }
+
+    /// Deletes what a condition selects in its catalog, with any pieces that the swarm has made for it. It is planned
+    /// again after each conflict, and reserves its files if it keeps losing.
+    pub(super) async fn delete_as_planned(
+        &self,
+        request: &Request,
+        table: &TableName,
+        (catalog, condition, pieces): (Catalog, PlannedCondition, Option<&Pieces>),
+        key: Option<IdempotencyKey>,
+        permit: Permit,
+        report: &mut Report,
+    ) -> Result<Ack> {
         let calls = BlockingCalls::new(permit.clone());
         let condition = condition.through(&calls);
         let first =
@@ -61,10 +76,11 @@ impl Engine {
             }
             Ok((snapshot, Arc::clone(&planned.1) as Arc<dyn Condition>))
         };
-        let delete = self.tables.delete_as_planned(first, replan, key, permit.memory_bytes());
+        let delete =
+            self.tables.delete_as_planned(first, pieces, replan, key, permit.memory_bytes());
         let ack = calls.during(delete).await?;
         report.versions = planned.lock().0.versions();
-        Ok(Some(ack))
+        Ok(ack)
     }
 
     /// The condition is `None` if it is the same as the `earlier` one.

@@ -43,6 +43,8 @@ impl Engine {
         let class = permit.class().max(Class::Heavy);
         let (mut permit, mut made) = (permit.exchange(class).await?, None);
         let (env, table, mut attempts) = (self.bucket.env(), &write.table().clone(), 1);
+        let is_plain_delete = request.transaction.is_none()
+            && matches!(&write, Write::Delete { source, .. } if source.returning.is_none());
         loop {
             let transaction =
                 request.transaction.clone().unwrap_or_else(|| self.tables.transaction());
@@ -52,8 +54,20 @@ impl Engine {
             let mut change = Box::pin(self.plan_change(request, write, &permit, None)).await?;
             (change, permit) =
                 Box::pin(self.share_change(request, change, permit, &mut made)).await?;
+            // A transaction keeps the pieces of a plan that would differ on a newer snapshot. But it holds only so
+            // many files, and fails if another writer takes one of its rows, which a `DELETE` need not.
+            if is_plain_delete && (attempts > 1 || made.is_none()) {
+                let planned = (change.catalog, change.condition, made.as_ref().map(|it| &it.1));
+                let delete = self.delete_as_planned(request, table, planned, key, permit, report);
+                return Box::pin(delete).await.map(Some);
+            }
             let held = self.hold_change(request, &transaction, change, &made, &permit, report);
-            let held = Box::pin(held).await?;
+            let held = match Box::pin(held).await {
+                Err(error) if is_plain_delete && error.kind() == ErrorKind::Invalid => {
+                    Err(TableError::RowsChanged(table.clone()))
+                }
+                held => held?,
+            };
             if request.transaction.is_some() {
                 return Ok(Some(held?));
             }
@@ -64,6 +78,7 @@ impl Engine {
             };
             match commit.await {
                 Err(TableError::RowsChanged(_)) if attempts < MOST_ATTEMPTS => drop(transaction),
+                Err(TableError::TransactionTooLarge { .. }) if is_plain_delete => drop(transaction),
                 outcome => return Ok(outcome?),
             }
             env.sleep(env.jitter(PAUSE * attempts)).await;

@@ -274,6 +274,35 @@ async fn a_row_that_refuses_the_change_fails_the_whole_statement() {
     }
 }
 
+/// A transaction would start again for as long as it is overtaken. A `DELETE` ends that by reserving its files.
+#[tokio::test]
+async fn a_delete_whose_row_another_has_changed_takes_its_pieces_the_way_of_a_small_one() {
+    let store = store();
+    let (node, rival) = (Node::with_table(&store).await, Node::start(&store));
+    node.link.pause_before(|verb, key| verb == Verb::Put && key.starts_with("lanes/"));
+    let overtake = async {
+        node.link.paused().await;
+        let finished = finished_files(&store);
+        rival.run(&["UPDATE t SET v = 1 WHERE id = 0"]).await;
+        // Only that way reads the claim of upkeep before it begins.
+        let (has_asked, mut has_lost) = (Arc::new(AtomicUsize::new(0)), false);
+        let asked = Arc::clone(&has_asked);
+        node.link.refuse(move |_, key| {
+            has_lost |= key.ends_with("right-of-way-delete");
+            asked.fetch_add(usize::from(has_lost && key.ends_with("right-of-way-upkeep")), Relaxed);
+            false
+        });
+        node.link.resume();
+        (finished, has_asked)
+    };
+    let (count, (finished, has_asked)) =
+        tokio::join!(node.ask("DELETE FROM t WHERE id % 2 = 0"), overtake);
+    assert_eq!(count.unwrap(), ["30"]);
+    assert_eq!(rival.ask(SUM).await.unwrap(), ["30 0"]);
+    assert_eq!((&rival.live_files().await & &finished).len(), FILES as usize - 1);
+    assert!(has_asked.load(Relaxed) > 0);
+}
+
 /// By the id of each row, its value.
 type Rows = BTreeMap<u64, u64>;
 

@@ -23,7 +23,7 @@ use tokio::sync::{Semaphore, SemaphorePermit};
 
 use super::reserved::Reserved;
 use super::turns::Party;
-use super::{Swapper, Tally, Upload};
+use super::{Piece, Pieces, Swapper, Tally, Upload};
 use crate::commit::Writer;
 use crate::commit::commit_request::Reason;
 use crate::commit::overseer;
@@ -110,15 +110,16 @@ impl Tables {
     ) -> Result<Ack> {
         let name = snapshot.name().clone();
         let replan = || async { Ok((self.snapshot(&name).await?, condition.clone())) };
-        self.delete_as_planned((snapshot, condition.clone()), replan, key, memory_bytes).await
+        self.delete_as_planned((snapshot, condition.clone()), None, replan, key, memory_bytes).await
     }
 
     /// The same for a condition that holds only for the snapshot that it was planned on. `replan`
     /// gives a new snapshot and its condition, which is the same `Arc` as before if it has not changed.
-    /// It works on as many files at once as fit in `memory_bytes`.
+    /// It works on as many files at once as fit in `memory_bytes`, and reads none for which that condition has `pieces`.
     pub async fn delete_as_planned<E, F>(
         &self,
         (snapshot, mut condition): (Snapshot, Arc<dyn Condition>),
+        pieces: Option<&Pieces>,
         mut replan: impl FnMut() -> F,
         key: Option<IdempotencyKey>,
         memory_bytes: usize,
@@ -131,7 +132,15 @@ impl Tables {
         let deletion = Deletion::new(self, snapshot.name(), memory_bytes).await?;
 
         let turn = Turn { is_second: table.give_way_before_deleting().await, ..Turn::default() };
-        let mut fates = BTreeMap::new();
+        let fate = |piece: &Piece| match piece {
+            Piece::Kept => Fate::Kept,
+            Piece::Replaced { copy: None, .. } => Fate::Dropped,
+            Piece::Replaced { copy: Some(copy), .. } => {
+                Fate::Replaced(Upload::of_piece(table.clone(), copy.clone()))
+            }
+        };
+        let made = pieces.iter().flat_map(|it| it.of(&snapshot));
+        let mut fates = BTreeMap::from_iter(made.map(|(file, it)| (file.key.clone(), fate(it))));
         match deletion.attempt(&snapshot, &condition, &mut fates, key, &turn).await {
             Err(Error::Conflicted(_)) => {}
             outcome => return Ok(outcome?),

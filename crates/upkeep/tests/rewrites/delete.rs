@@ -166,7 +166,7 @@ async fn delete_slowly(node: &Node) -> Result<Ack> {
         }
         Ok::<_, Error>((snapshot, Arc::new(WhereId(|id| id % 5 == 0)) as Arc<dyn Condition>))
     };
-    node.tables.delete_as_planned(plan().await?, plan, None, 1 << 20).await
+    node.tables.delete_as_planned(plan().await?, None, plan, None, 1 << 20).await
 }
 
 async fn write_for_ever<Never>(node: &Node) -> Never {
@@ -223,7 +223,7 @@ async fn a_slow_delete_ends_beside_quick_ones_of_the_same_file() {
         Ok::<_, Error>((snapshot, condition.clone()))
     };
     let slow =
-        async { nodes[0].tables.delete_as_planned(plan().await?, plan, None, 1 << 20).await };
+        async { nodes[0].tables.delete_as_planned(plan().await?, None, plan, None, 1 << 20).await };
     let delete_for_ever = async {
         loop {
             sleep(seconds(1)).await;
@@ -289,7 +289,7 @@ async fn a_slow_delete_holds_up_only_what_needs_its_files_and_no_client_for_long
         }
         Ok::<_, Error>((snapshot, Arc::new(WhereId(|id| id % 10 == 9)) as Arc<dyn Condition>))
     };
-    let delete = async { slow.tables.delete_as_planned(plan().await?, plan, None, 1).await };
+    let delete = async { slow.tables.delete_as_planned(plan().await?, None, plan, None, 1).await };
     let hold_up_reads = async {
         loop {
             slow.link.hold_back(|verb, key| {

@@ -37,7 +37,7 @@ impl Ingest {
             Ok::<_, Error>((snapshot, condition as Arc<dyn Condition>))
         };
         let memory_bytes = self.tables.memory().writer_bytes();
-        Box::pin(self.tables.delete_as_planned(plan().await?, plan, key, memory_bytes)).await
+        Box::pin(self.tables.delete_as_planned(plan().await?, None, plan, key, memory_bytes)).await
     }
 }
 

@@ -67,7 +67,7 @@ impl Notebook {
         }
     }
 
-    /// What a subquery answers, in any order. It is `run` unless that is recalled.
+    /// What a subquery answers, in an order that is the same each time. It is `run` unless that is recalled.
     pub(in crate::write) async fn values(
         &self,
         run: impl Future<Output = Result<Vec<ScalarValue>>>,
@@ -76,10 +76,8 @@ impl Notebook {
             return decode_values(&answer);
         }
         let mut values = run.await?;
-        self.note(|| {
-            values.sort_by_cached_key(ScalarValue::to_string);
-            encode_values(&values).ok()
-        });
+        values.sort_by_cached_key(ScalarValue::to_string);
+        self.note(|| encode_values(&values).ok());
         Ok(values)
     }
 }

@@ -51,7 +51,13 @@ struct Order {
 
 #[derive(Clone, Serialize, Deserialize)]
 enum What {
-    Rows { sql: String, time_zone: TimeZone, recipe: Recipe },
+    Rows {
+        sql: String,
+        time_zone: TimeZone,
+        recipe: Recipe,
+        /// Whether only a transaction can commit it.
+        must_be_held: bool,
+    },
     Columns(Vec<ColumnChange>, Box<Alteration>),
 }
 
@@ -135,7 +141,8 @@ impl Engine {
                 }
             };
             let (sql, time_zone) = (request.sql.clone(), request.time_zone.clone());
-            let what = What::Rows { sql, time_zone, recipe: recipe.clone() };
+            let must_be_held = request.transaction.is_some() || change.set.is_some();
+            let what = What::Rows { sql, time_zone, recipe: recipe.clone(), must_be_held };
             self.share(swarm, what, (&view, &read), files, pieces, &client).await?;
 
             permit = admit_at_last(&client, class).await?;

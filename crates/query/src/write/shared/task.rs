@@ -77,7 +77,7 @@ impl Job {
             What::Columns(changes, alteration) => {
                 Ok(make(Remaking::Columns(changes.clone(), alteration.clone())).await?)
             }
-            What::Rows { sql, time_zone, recipe } => {
+            What::Rows { sql, time_zone, recipe, .. } => {
                 let (sql, time_zone) = (sql.clone(), time_zone.clone());
                 let request = Request { sql, time_zone, ..Request::default() };
                 let client = Client::new(engine.worker.clone(), Account::default());

@@ -131,7 +131,7 @@ impl Waves<'_> {
         } else if self.out.len() <= wanted / 2 {
             self.pieces.gather_from_other_attempts(self.waiting.make_contiguous()).await?;
             self.waiting.retain(|file| !self.pieces.has(file));
-            if let What::Rows { .. } = self.order.what {
+            if let What::Rows { must_be_held: true, .. } = self.order.what {
                 self.pieces.check_can_be_held(self.waiting.len())?;
             }
             self.post(&sites, wanted).await?;
