@@ -9,6 +9,7 @@ use apiary_bucket::sim::SimStore;
 use apiary_bucket::{Env, Verb};
 use apiary_lab::queries::random;
 use apiary_query::{ErrorKind, Request, Scope, Spreading};
+use apiary_swarm::running::Viewer;
 use apiary_table::TableName;
 use apiary_table::backup::Archive;
 use apiary_table::check::{self, Depth};
@@ -211,7 +212,7 @@ async fn the_files_of_a_statement_that_is_cancelled_or_forgotten_are_collected()
         let left = node.unnamed_files().await;
         assert!(left.len() >= 8, "{left:?}");
         if is_cancelled {
-            node.tables.cancel("id").await.unwrap();
+            node.tables.cancel("id", &Viewer::NODE).await.unwrap();
         } else {
             node.collect_over(24).await;
         }
