@@ -107,7 +107,7 @@ Many figures were taken on a busy machine, and say so. See [where the time goes 
 - [Names for boards, outside the roster](named-boards.md), and packages
 - [Restoring by copying files](restore.md)
 - [Changing columns by rewriting the table](changing-columns.md)
-- [Rewriting with the whole swarm](rewriting-with-the-swarm.md)
+- [Rewriting with the whole swarm](rewriting-with-the-swarm.md), and [an independent test of it](testing-rewrites-by-the-swarm.md)
 - [A materialized view stores only what has expired](materialized-views.md)
 
 **Backups and repairs**
