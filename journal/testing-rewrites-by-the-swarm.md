@@ -22,6 +22,8 @@ It tried [the change](rewriting-with-the-swarm.md) at a1c83be0, beside bcca14fe,
 | A `DELETE` from 5,200 files of 32 columns was refused as too large a transaction. bcca14fe commits it. | 205af49e |
 | `EXPLAIN UPDATE` was refused to every Postgres client. | aa95d881 |
 
+On 205af49e the first ends in 27 s, the second is committed, and the third answers. The table above was not repeated on it.
+
 Three things stay as they are:
 
 - An id that is neither sent again nor cancelled keeps all of its table's later garbage for a day: 48 files against 3, with a `history` of 10 s.
