@@ -6,7 +6,8 @@
 //! that it is using. `journal/one-core-for-the-light-question.md` has the figures.
 //!
 //! Where the processor is rationed, the background would use up the ration while a question waits for the store, and each
-//! reply would then wait for the next. So there it stands still from a light question's first step to its end.
+//! reply would then wait for the next. So there it stands still from a light question's first step to its end. A core that is
+//! only shared with other programs has no ration to save.
 
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
@@ -22,7 +23,7 @@ const LIGHT: Duration = Duration::from_millis(250);
 /// The background stands still for as long as it has run, up to this. After that it has what the kernel gives it.
 const LONGEST_STANDSTILL: Duration = Duration::from_secs(2);
 
-/// The processor is rationed if the background's latest steps have taken this many times their processor time.
+/// Under a quota, the processor is rationed if the background's latest steps have taken this many times their processor time.
 const RATIONED_ABOVE: f64 = 2.5;
 const LATEST_STEPS: Duration = Duration::from_secs(1);
 /// A light question that lasts longer is waiting for its client, or for a store that is away.
@@ -36,6 +37,8 @@ pub(super) struct Cores {
     /// For how long the background has stood still and not made up for it, and since when it does so now.
     stood_still: Duration,
     still_since: Option<Instant>,
+    /// What [`has_quota`] last said.
+    pub(super) has_quota: bool,
     /// The clients' statements that have had a step, for as long as they are light.
     questions: Vec<Weak<Share>>,
     /// How long the background's latest steps took, and their processor time.
@@ -55,14 +58,29 @@ pub(crate) fn available() -> usize {
     std::thread::available_parallelism().map_or(usize::MAX, usize::from)
 }
 
+/// Whether a control group leaves it `available` fewer cores than its affinity does.
+pub(super) fn has_quota(available: usize) -> bool {
+    let status = std::fs::read_to_string("/proc/thread-self/status").unwrap_or_default();
+    available < cores_in_affinity(&status)
+}
+
+fn cores_in_affinity(status: &str) -> usize {
+    let mask = status.lines().find_map(|line| line.strip_prefix("Cpus_allowed:"));
+    let digits = mask.unwrap_or_default().chars().filter_map(|it| it.to_digit(16));
+    digits.map(|it| it.count_ones() as usize).sum()
+}
+
 impl Cores {
     pub(super) fn new(count: usize) -> Cores {
         let (steps, stood_still, still_since, questions, took, cpu) = Default::default();
-        Cores { count, steps, stood_still, still_since, questions, took, cpu }
+        let has_quota = has_quota(count);
+        Cores { count, steps, stood_still, still_since, has_quota, questions, took, cpu }
     }
 
     fn is_rationed(&self) -> bool {
-        self.took > LATEST_STEPS / 10 && self.took > self.cpu.mul_f64(RATIONED_ABOVE)
+        self.has_quota
+            && self.took > LATEST_STEPS / 10
+            && self.took > self.cpu.mul_f64(RATIONED_ABOVE)
     }
 
     fn has_a_question(&mut self, now: Instant) -> bool {
@@ -172,8 +190,10 @@ mod tests {
 
     #[tokio::test]
     async fn on_a_rationed_core_the_background_also_stands_still_between_the_steps_of_a_question() {
-        for (slowness, has_room) in [(1, true), (4, false)] {
-            let (runner, start, mut cores) = (runner(), now(), Cores::new(1));
+        for (has_quota, slowness, has_room) in [(true, 1, true), (true, 4, false), (false, 4, true)]
+        {
+            let (runner, start, mut cores) =
+                (runner(), now(), Cores { has_quota, ..Cores::new(1) });
             let (account, scan) = (Account::of(User::named("client")), light(&runner).await);
             let question = runner.admit(Class::Light, &account).await.unwrap();
             for _ in 0..50 {
@@ -187,6 +207,12 @@ mod tests {
             drop(question);
             assert!(cores.has_room(BACKGROUND, start));
         }
+    }
+
+    #[test]
+    fn an_affinity_is_counted_from_its_mask() {
+        let status = "Name:\tquery\nCpus_allowed:\t01,00000f00\nCpus_allowed_list:\t8-11,32\n";
+        assert_eq!([status, ""].map(cores_in_affinity), [5, 0]);
     }
 
     #[tokio::test]

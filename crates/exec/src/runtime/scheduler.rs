@@ -321,7 +321,9 @@ impl Scheduler {
     /// The cores can change under a running process.
     pub(super) fn count_cores(&self) {
         let count = cores::available();
-        self.cores.lock().count = count;
+        let has_quota = cores::has_quota(count);
+        let mut cores = self.cores.lock();
+        (cores.count, cores.has_quota) = (count, has_quota);
     }
 
     fn add_thread(self: &Arc<Self>, set: Set, until: Option<Instant>) -> io::Result<()> {
