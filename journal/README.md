@@ -116,7 +116,7 @@ Many figures were taken on a busy machine, and say so. See [where the time goes 
 
 **The ways in**
 - [Seeing and stopping statements](seeing-and-stopping-statements.md)
-- [The forwarder](the-forwarder.md), [an independent test of it](testing-the-forwarder.md), and [gathering without merging](gathering-without-merging.md)
+- [The forwarder](the-forwarder.md), [an independent test of it](testing-the-forwarder.md), [gathering without merging](gathering-without-merging.md), and [a test of that](testing-gathered-batches.md)
 - [Revoking a token without polling for it](tokens.md)
 - [The console reads CSV, and has no build step](console.md)
 - [One binary for every board, tried without a board](boards.md)

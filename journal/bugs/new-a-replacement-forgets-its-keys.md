@@ -27,7 +27,7 @@ A copy that `INSERT` fills now records the same, in the version that has its row
 | Record it at every `INSERT ... SELECT` | Each rollup and each load from a staging table would change the definition, and take a version to itself. |
 | Record it as an idempotency key of the copy | It is free, but keys cannot be listed, so a copy of the copy would lose it. |
 | Alter the table after the `INSERT` | A second attempt under the same id would record a later version than the first had copied, and so drop batches. |
-| **Record it while the table could be a copy** | The source has keys, and the table was empty, or ends up with at least half the source's rows and had no more than all. |
+| **Record it while the table could be a copy** | The source has keys and like columns, the statement has no `ON CONFLICT`, and the table was empty, or ends up with at least half the source's rows and had no more than all. |
 
 A table can so inherit keys after it was made, and a node may still hold its earlier definition. The committer turns such a batch down, and the node reads the ledger (`a_node_that_has_not_seen_a_table_filled_knows_just_the_keys_of_the_copied_rows`).
 Each earlier table costs every keyed write a look-up, so their number has a bound, and `a_key_outlasts_any_number_of_replacements` is expected to fail.

@@ -21,7 +21,7 @@ NDJSON = {"Content-Type": "application/x-ndjson"}
 
 class Link(BaseHTTPRequestHandler):
     """Its server's `state` is "up", "down", "portal", "deaf", in which writes are applied but not answered,
-    or "cut", in which their last byte does not reach the node."""
+    "cut", in which their last byte does not reach the node, or "old", in which it cannot tell the time."""
 
     def do_GET(self) -> None:
         state, is_write = self.server.state, self.command == "POST" and self.path != "/v1/forwarders"
@@ -29,6 +29,8 @@ class Link(BaseHTTPRequestHandler):
         status, answer = 503, b""
         if state == "portal" and is_write:
             status, answer = 200, b"Please log in"
+        elif state == "old" and self.path == "/v1/time":
+            status = 404
         elif state == "cut" and is_write:
             status, answer = self.break_off(body)
         elif state != "down":
@@ -261,6 +263,17 @@ class Queue(unittest.TestCase):
         shed.drain()
         self.assertEqual(sql("SELECT n FROM kr WHERE n >= 1000 ORDER BY n"), [(1000,), (3000,)])
         self.assertEqual(sorted(shed.set_aside()), ["n\n2000", "n\n4000"])
+
+    def test_gathered_batches_go_to_no_node_of_an_earlier_release(self) -> None:
+        sql("CREATE TABLE upgrading (n INT)")
+        shed, old = Forwarder(self, "down"), Forwarder(self, "old").link
+        for n in range(3):
+            shed.queue("/v1/tables/upgrading/rows", f"n\n{n}", CSV)
+        shed.restart("--to", f"127.0.0.1:{old.server_port}")
+        shed.link.state = "deaf"
+        eventually(lambda: shed.link.writes + old.writes >= 2 or shed.metric("backlog_bytes") == 0)
+        shed.drain()
+        self.assertEqual((old.writes, sql("SELECT count(*) FROM upgrading")), (0, [(3,)]))
 
     def test_a_node_refuses_a_manifest_that_does_not_fit_its_body(self) -> None:
         sql("CREATE TABLE manifest (time TIMESTAMP, n INT)")

@@ -454,6 +454,51 @@ async fn a_node_that_has_not_seen_a_table_filled_knows_just_the_keys_of_the_copi
 }
 
 #[tokio::test]
+async fn a_list_of_sensors_hands_down_no_keys_of_their_readings() {
+    let rig = start(1, Profile::DIRECT).await;
+    let client = rig.node(0).client();
+    let ask = async |sql: &str| client.sql_patiently(sql).await.unwrap().lines();
+    let send = async || {
+        let request =
+            client.request(Method::POST, "/v1/tables/t/rows").header("Idempotency-Key", 1);
+        let request = request.header("Content-Type", "text/csv").body("sensor,v\n1,5");
+        request.send().await.unwrap().error_for_status().unwrap();
+    };
+    ask("CREATE TABLE t (sensor INT, v INT)").await;
+    ask("CREATE TABLE filled (sensor INT)").await;
+    send().await;
+    ask("INSERT INTO filled SELECT DISTINCT sensor FROM t").await;
+    ask("CREATE TABLE made AS SELECT DISTINCT sensor FROM t").await;
+    ask("DROP TABLE t").await;
+    ask("CREATE TABLE t (sensor INT, v INT)").await;
+    ask("INSERT INTO t SELECT sensor, 0 FROM filled JOIN made USING (sensor)").await;
+    send().await;
+    assert_eq!(ask("SELECT v FROM t ORDER BY v").await, ["0", "5"]);
+}
+
+#[tokio::test]
+async fn upserts_that_copy_a_table_at_once_are_all_applied() {
+    let rig = start(2, Profile::DIRECT).await;
+    let clients = [rig.node(0).client(), rig.node(1).client()];
+    let ask = async |sql: &str| clients[0].sql_patiently(sql).await.unwrap().lines();
+    ask("CREATE TABLE t (k INT)").await;
+    ask("CREATE TABLE s (k INT PRIMARY KEY)").await;
+    let request =
+        clients[0].request(Method::POST, "/v1/tables/t/rows").header("Idempotency-Key", 1);
+    let request = request.header("Content-Type", "text/csv").body("k\n1\n2");
+    request.send().await.unwrap().error_for_status().unwrap();
+    let copy = |at: usize| {
+        let request = clients[at % 2].request(Method::POST, "/v1/sql");
+        let body = r#"{"sql": "INSERT INTO s SELECT k FROM t ON CONFLICT DO NOTHING"}"#;
+        request.header("Content-Type", "application/json").body(body).send()
+    };
+    for answer in futures::future::join_all((0..4).map(copy)).await {
+        assert_eq!(answer.unwrap().status(), 200);
+    }
+    assert_eq!(ask("SELECT count(*) FROM s").await, ["2"]);
+}
+
+#[tokio::test]
 async fn a_table_inherits_only_the_keys_of_the_rows_that_it_was_made_from() {
     let rig = start(1, Profile::DIRECT).await;
     let client = rig.client();

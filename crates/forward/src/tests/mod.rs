@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use rand::Rng;
 
 use self::card::START_NANOS;
-use self::shed::{DAY_NANOS, Shed, add, keyed, points, rows};
+use self::shed::{DAY_NANOS, Shed, add, keyed, points, rows, whole};
 use crate::clock::SECOND_NANOS;
 use crate::*;
 
@@ -38,6 +38,7 @@ fn play(shed: &mut Shed) -> BTreeMap<String, Sent> {
                         let batch = match (table, luck) {
                             ("lines", _) => points(table, &[(&text, Time::OfArrival)]),
                             (_, 1) => keyed(table, &text),
+                            (_, 2) => whole(table, &text),
                             _ => rows(table, &text),
                         };
                         batches.push(((table, text), batch));

@@ -174,6 +174,12 @@ pub(super) fn keyed(table: &str, text: &str) -> Packed {
     packed(table, Body::Member { bytes, key, needs_time: false })
 }
 
+/// One with a key that shares no request.
+pub(super) fn whole(table: &str, text: &str) -> Packed {
+    let (bytes, key) = (text.to_owned().into(), Some(text.to_owned()));
+    packed(table, Body::Whole { bytes, key, needs_time: false })
+}
+
 pub(super) fn points(table: &str, lines: &[(&str, Time)]) -> Packed {
     let mut points = Points::default();
     lines.iter().for_each(|(text, time)| points.push(text.as_bytes(), *time));

@@ -33,6 +33,8 @@ impl Engine {
         report: &mut Report,
     ) -> Result<Ack> {
         self.fix_now(request, &permit);
+        // To record its originals it would commit as a transaction, which fails where an upsert is tried again.
+        let is_upsert = on_conflict.is_some();
         let rule =
             self.plan_conflict_rule(request, table, on_conflict, &source.needs, &permit).await?;
         let returning = Returning::new(source.returning.clone());
@@ -48,7 +50,8 @@ impl Engine {
             Err(error) if earlier.is_none() => return Err(error),
             Err(error) => (self.tables.snapshot(table).await?, Err(error)),
         };
-        let read = planned.iter().flat_map(|it| &it.0.named);
+        let read = planned.iter().filter(|_| !is_upsert).flat_map(|it| &it.0.named);
+        let read = read.filter(|(_, (it, _))| are_alike(it, &snapshot));
         let read = read.map(|(written, (it, _))| (it.clone(), written == it.name().as_str()));
         let read = Vec::from_iter(read);
         let mut append = match &request.transaction {
@@ -157,4 +160,13 @@ fn in_columns_of(table: &Snapshot, rows: RecordBatch, rewrites: &Rewrites) -> Re
         ours[theirs.len()..].iter().map(|it| new_null_array(it.data_type(), rows.num_rows()));
     let columns = rows.columns().iter().cloned().chain(added);
     Ok(RecordBatch::try_from_iter(ours.iter().map(|field| field.name()).zip(columns))?)
+}
+
+/// Whether one table could hold the rows of the other, by the types of their columns or by most of their names.
+/// A list of sensors must not hand down the idempotency keys of the readings from which it was drawn.
+fn are_alike(one: &Snapshot, other: &Snapshot) -> bool {
+    let (one, other) = (one.definition().schema.fields(), other.definition().schema.fields());
+    let shared = one.iter().filter(|it| other.find(it.name()).is_some()).count();
+    2 * shared > one.len().max(other.len())
+        || one.iter().map(|it| it.data_type()).eq(other.iter().map(|it| it.data_type()))
 }

@@ -59,20 +59,21 @@ impl Uplink {
 
     /// The store's time, in nanoseconds.
     pub(crate) async fn time(&self) -> Result<i64> {
+        let time = self.of_any_node(|node| self.time_at(node, TIME_LIMIT)).await?;
+        time.timestamp_nanos_opt().context("the store's clock is centuries off")
+    }
+
+    async fn time_at(&self, node: &Url, limit: Duration) -> Result<DateTime<Utc>, Failure> {
         #[derive(Deserialize)]
         struct Now {
             time: DateTime<Utc>,
         }
-        let now = self.of_any_node(|node| async move {
-            let request = self.0.http.get(at(node, &["v1", "time"])).timeout(TIME_LIMIT);
-            match send(request).await {
-                Err(Failure::Final(error)) => {
-                    Err(Failure::Final(anyhow!("{error}; is the node older than this program?")))
-                }
-                response => Ok(response?.json::<Now>().await?),
+        match send(self.0.http.get(at(node, &["v1", "time"])).timeout(limit)).await {
+            Err(Failure::Final(error)) => {
+                Err(Failure::Final(anyhow!("{error}; is the node older than this program?")))
             }
-        });
-        now.await?.time.timestamp_nanos_opt().context("the store's clock is centuries off")
+            response => Ok(response?.json::<Now>().await?.time),
+        }
     }
 
     /// Why the swarm takes no writes with this token, if it takes none.
@@ -116,6 +117,8 @@ impl Uplink {
                 .header(CONTENT_ENCODING, "zstd")
                 .header("Idempotency-Key", &request.key);
             if request.manifest.is_some() {
+                // A node that is too old to tell the time would take the manifest for a title, and join the rows.
+                self.time_at(node, CALL_LIMIT).await?;
                 post = post.header(GATHERED_HEADER, "true");
             }
             let first_sent = is_in_doubt.swap(true, Relaxed).then_some(request.first_sent_nanos);
