@@ -12,7 +12,7 @@ use std::time::Duration;
 use apiary_bucket::sim::{Link, Profile, SimStore, Site};
 use apiary_bucket::{Bucket, Moment, Verb, Watched};
 use apiary_swarm::jobs::{
-    Activity, Assignment, Fault, Input, Jobs, Kind, Plan, Runner, Spec, Stage, TaskId,
+    Activity, Assignment, Failure, Fault, Input, Jobs, Kind, Plan, Runner, Spec, Stage, TaskId,
 };
 use apiary_swarm::{Build, Member, MemberConfig, Node};
 use async_trait::async_trait;
@@ -77,6 +77,8 @@ struct Shared {
     is_trivial: AtomicBool,
     are_relays_brief: AtomicBool,
     hiccups: Mutex<&'static [(u64, u32)]>,
+    /// The number of a tile that kills every board that reads it, and those boards.
+    poison: Mutex<Option<(u64, BTreeSet<usize>)>>,
     /// GETs and PUTs, by the kind of their keys.
     requests: Mutex<BTreeMap<String, [u64; 2]>>,
 }
@@ -84,6 +86,7 @@ struct Shared {
 struct Board {
     number: usize,
     bucket: Bucket,
+    link: Link,
     /// How long its work takes, in percent.
     slowness: Arc<AtomicU32>,
     /// What wants the processor: how much each has had, and a number to tell equals apart.
@@ -100,6 +103,16 @@ impl Drop for Queued<'_> {
 }
 
 impl Board {
+    fn dies_of(&self, tile: &Tile) -> bool {
+        let mut poison = self.shared.poison.lock();
+        let Some((_, killed)) = poison.as_mut().filter(|it| it.0 == tile.number) else {
+            return false;
+        };
+        self.link.cut();
+        killed.insert(self.number);
+        true
+    }
+
     async fn compute(&self, account: &Mutex<Duration>, mut left: Duration, hiccup: u32) {
         while !left.is_zero() && !self.shared.is_trivial.load(Relaxed) {
             let (place, slice) =
@@ -183,6 +196,9 @@ impl Scan {
                 let bucket = if is_urgent { board.bucket.clone() } else { board.bucket.bulk() };
                 bucket.get_range("data", 0..bytes).await?;
                 self.activity.lock().transferred_bytes += bytes;
+            }
+            if board.dies_of(tile) {
+                std::future::pending::<()>().await;
             }
             board.compute(account, tile.time * tile.surprise, self.hiccup).await;
             self.activity.lock().read_bytes += bytes;
@@ -336,7 +352,8 @@ impl Farm {
             let disk = Some(number as u32);
             let member = Member::join_with(bucket.clone(), config, Build::default(), disk);
             let (queue, shared) = (Watched::default(), self.shared.clone());
-            let board = Scanner(Arc::new(Board { number, bucket, slowness, queue, shared }));
+            let board = Board { number, bucket, link: link.clone(), slowness, queue, shared };
+            let board = Scanner(Arc::new(board));
             let runners = BTreeMap::from([(Kind::Query, Arc::new(board) as _)]);
             self.nodes.push((Jobs::start(member.clone(), 2, runners), member, link));
         }
@@ -534,6 +551,21 @@ async fn the_task_of_a_board_that_has_stuck_is_done_from_the_other_cards_without
     let stuck = farm.ask("one board has stuck", 1, 1).await;
     assert!(!farm.shared.requests.lock().contains_key("rounds"));
     assert!(stuck.tail() < 3.0 && stuck.tiles_fetched == 0);
+}
+
+/// Those two read it as a part, before any claim, so their deaths are not counted.
+#[tokio::test(start_paused = true)]
+async fn a_poisonous_tile_kills_three_boards_besides_its_other_holder_and_one_relay() {
+    let mut farm = Farm::start().await;
+    farm.tiles.retain(|tile| tile.number % 3 == 0);
+    farm.ask("waking", 1, 1).await;
+    *farm.shared.poison.lock() = Some((farm.tiles[0].number, BTreeSet::new()));
+    let (spec, _) = farm.plan(&farm.nodes[1]).await;
+    let job = farm.nodes[1].0.submit_unnamed(spec).await.unwrap();
+    let outcome = farm.store.env().timeout(secs(120.0), job.wait()).await;
+    let (_, killed) = farm.shared.poison.lock().take().unwrap();
+    assert_eq!(outcome, Some(Err(Failure::Lethal(3).into())));
+    assert!(killed.len() <= 5, "{killed:?}");
 }
 
 #[tokio::test(start_paused = true)]

@@ -417,11 +417,11 @@ async fn a_large_index_is_read_again_only_if_it_has_changed_and_no_query_waits_f
     // The index that a query gets, whether it waited for any of that, and whether all of it was then read.
     let ask_after = async |idle| {
         sleep(seconds(idle)).await;
-        let bytes = bucket.usage().bytes_read;
+        let (bytes, gets) = (bucket.usage().bytes_read, bucket.usage().gets);
         packs.refresh([readings()].iter()).await;
         let manifest = packs.of(vec![&snapshot]).await[&readings()].0[0].manifest.0.clone();
         let name = manifest.split(' ').next().unwrap().to_owned();
-        let has_waited = bucket.usage().bytes_read > bytes;
+        let has_waited = bucket.usage().bytes_read > bytes || bucket.usage().gets > gets + 1;
         sleep(seconds(1)).await;
         (name, has_waited, bucket.usage().bytes_read - bytes > 100_000)
     };
