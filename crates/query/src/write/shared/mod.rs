@@ -51,8 +51,14 @@ struct Order {
 
 #[derive(Clone, Serialize, Deserialize)]
 enum What {
-    Rows { sql: String, time_zone: TimeZone, recipe: Recipe },
-    Columns(Vec<ColumnChange>, Alteration),
+    Rows {
+        sql: String,
+        time_zone: TimeZone,
+        recipe: Recipe,
+        /// Whether only a transaction can commit it.
+        must_be_held: bool,
+    },
+    Columns(Vec<ColumnChange>, Box<Alteration>),
 }
 
 /// What an attempt at a `DELETE` or an `UPDATE` has read, for the next.
@@ -135,7 +141,8 @@ impl Engine {
                 }
             };
             let (sql, time_zone) = (request.sql.clone(), request.time_zone.clone());
-            let what = What::Rows { sql, time_zone, recipe: recipe.clone() };
+            let must_be_held = request.transaction.is_some() || change.set.is_some();
+            let what = What::Rows { sql, time_zone, recipe: recipe.clone(), must_be_held };
             self.share(swarm, what, (&view, &read), files, pieces, &client).await?;
 
             permit = admit_at_last(&client, class).await?;
@@ -181,7 +188,7 @@ impl Engine {
             return Ok((table, None));
         }
         self.tables.check_column_changes(&table, columns, alteration).await?;
-        let what = What::Columns(columns.clone(), alteration.clone());
+        let what = What::Columns(columns.clone(), Box::new(alteration.clone()));
         let fingerprint = answers::fingerprint(&what);
         let id = request.query_id.as_deref();
         let mut pieces = self.tables.begin_pieces(&table, id, fingerprint).await?;
