@@ -144,13 +144,18 @@ impl Carry {
     ) -> Result<Expr> {
         let name = call.fun.name();
         let values = if name == "row_number" { vec![lit(1_i64)] } else { call.params.args.clone() };
-        let arguments = values.into_iter().map(if_kept).collect::<Result<Vec<_>>>()?;
+        let arguments = values.into_iter().map(&if_kept).collect::<Result<Vec<_>>>()?;
         match self {
             _ if name == "row_number" => Ok(state.udaf("count")?.call(arguments)),
             Carry::Latest => {
                 let (has_one, last) =
                     (arguments[0].clone().is_not_null(), state.udaf(name)?.call(arguments));
-                last.order_by(call.params.order_by.clone()).filter(has_one).build()
+                // What breaks ties might fail on a row that is not kept.
+                let mut order = call.params.order_by.clone();
+                for key in &mut order[1..] {
+                    key.expr = if_kept(key.expr.clone())?;
+                }
+                last.order_by(order).filter(has_one).build()
             }
             _ => Ok(state.udaf(name)?.call(arguments)),
         }

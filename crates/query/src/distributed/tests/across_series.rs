@@ -478,6 +478,23 @@ async fn a_running_total_is_carried_though_its_rewrite_repeats_a_call() {
     }
 }
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn a_carried_value_is_not_worked_out_for_rows_that_a_filter_drops() {
+    let mut rig = rig_of(files()).await;
+    let w = "OVER (PARTITION BY sensor ORDER BY ts, id";
+    for call in [
+        format!("lag(1000 / step) IGNORE NULLS {w})"),
+        format!("last_value(x) IGNORE NULLS {w}, 1000 / step)"),
+    ] {
+        let sql = format!(
+            "SELECT count(it), sum(id % 101 * it) FROM (SELECT id, {call} AS it FROM
+               (SELECT *, (x - lag(x) {w})) % 5 AS step FROM t WHERE sensor < 100) WHERE step <> 0)"
+        );
+        let sizes = [Sizes { approach: TWO_PASSES, ..sizes(0) }];
+        assert!(plans_that_agree(&mut rig, &sql, &sizes).await[0].contains("__running_"), "{sql}");
+    }
+}
+
 /// In whatever order rows of one time are taken, each but a sensor's last comes before just one other.
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
 async fn the_value_that_is_carried_over_midnight_is_that_of_the_last_row_among_ties() {
