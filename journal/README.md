@@ -134,6 +134,7 @@ Many figures were taken on a busy machine, and say so. See [where the time goes 
 - [A slice of the farm on one machine](the-farm-run.md), [the whole farm on separate machines](the-whole-farm.md), and [a smaller one](a-smaller-farm-on-separate-machines.md)
 - [The main job at full size on 49dae4aa](the-farm-on-49dae4aa.md), and [uneven boards on one machine](uneven-boards-on-one-machine.md)
 - Independent tests of [new tags, open packs and searches](testing-new-tags-open-packs-and-searches.md), [rounds and connections](testing-rounds-and-connections.md), and [parcels](testing-parcels-and-the-changed-tests.md)
+- [The last run of the whole farm](the-last-run-of-the-farm.md)
 - [What failed when seven changes met](when-seven-changes-met.md)
 - [Deterministic simulation](simulation.md)
 - [Aggregates that never subtract and never wrap](aggregates-that-never-subtract.md)
@@ -164,6 +165,6 @@ Many figures were taken on a busy machine, and say so. See [where the time goes 
 - [Checking the promises again](checking-the-promises-again.md), against [the frozen list](../docs/internals/promises.md)
 - [The last check of format 2](the-last-check-of-format-2.md)
 - [The check after the changes to packs, partials and jobs](the-check-after-packs-and-partials.md), and [its hour of faults](the-hour-on-a-machine-of-its-own.md)
-- [The checker on format 3](the-check-of-format-3.md)
-- Independent tests of [halos](testing-halos.md), of [races, restarts and throttling](testing-races-disks-and-throttling.md), of [light questions and the pyramid](testing-light-questions-and-the-pyramid.md), of [the newest packs and the standstill](testing-the-newest-packs-and-the-standstill.md), and of [the closed losses](breaking-the-closed-losses.md)
+- [The checker on format 3](the-check-of-format-3.md), and [the last check of the promises](the-last-check-of-the-promises.md)
+- Independent tests of [halos](testing-halos.md), of [races, restarts and throttling](testing-races-disks-and-throttling.md), of [light questions and the pyramid](testing-light-questions-and-the-pyramid.md), of [the newest packs and the standstill](testing-the-newest-packs-and-the-standstill.md), of [carried windows](testing-carried-windows-and-roundabout-questions.md), of [unasked help](testing-unasked-help-and-the-changed-tests.md), and of [the closed losses](breaking-the-closed-losses.md)
 - [Past verdicts on the promises](verdicts-on-the-promises.md)

@@ -397,10 +397,11 @@ Whatever is not wholly fixed is in the [known issues](../../docs/known-issues.md
 | [`apiary load` deletes an earlier file's only row, and doubles a recalibrated file](../a-loader-without-guesses.md) | fixed |
 | [The console doubles an `INSERT`, and uploads into the wrong table](new-the-console-doubles-and-misplaces.md) | fixed |
 | [The MQTT recipes lose readings in an outage, and make text of numbers](new-the-mqtt-recipes-lose-readings.md) | fixed |
-| [A file without times is doubled if it is saved again with other values](new-a-file-without-times-is-saved-again.md) | **open** |
+| [A file without times is doubled if it is saved again with other values](new-a-file-without-times-is-saved-again.md) | fixed |
 | [A backward window over another fails in the swarm](new-backward-windows-get-tiles-forwards.md) | fixed |
 | [`avg` of text is an interval, and three other wrong answers](new-text-is-taken-for-intervals.md) | fixed |
 | [A note with commas hides a file's semicolons](new-a-note-with-commas-hides-the-semicolons.md) | fixed |
 | [A `DELETE` says nothing of the figures that it cannot reach](new-a-delete-is-silent-about-figures.md) | **partly fixed** |
 | [A resent transaction did not count its own row](new-a-resend-does-not-count-its-own-row.md) | no fault |
 | [Unread answers leave no room for a worker](new-unread-answers-leave-no-room-for-a-worker.md) | fixed |
+| [A statement that is not listed can be read and cancelled by any token](new-an-unlisted-statement-is-anybodys.md) | fixed |
