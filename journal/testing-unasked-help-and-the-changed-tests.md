@@ -33,7 +33,7 @@ In a scan's first 5 s a share of the boards was harmed: cut off for good, stalle
 | 30% | 39 s, **108 s** | 79 s, **109 s** |
 
 All 216 sums were exact. Eight scans passed 60 s with the help and 16 without, so this is [the known issue](../docs/known-issues.md#things-take-too-long) and no regression.
-Nothing stampeded: the slowest scans made about 1,300 requests a second, and at most 59 tiles of about 930 were fetched.
+Nothing stampeded: the slowest scans made 1,200 to 1,500 requests a second, and at most 59 tiles of about 930 were fetched.
 
 ## Gathered batches
 
@@ -54,3 +54,10 @@ Neither the simulation, the model checker nor the history checker sends gathered
 
 Of [the four that were weaker](testing-parcels-and-the-changed-tests.md#the-tests-that-changed), the one on a large index again allows only one GET before an answer that is not to wait, and passes.
 The other three are as they were, since the engine's tests could not be built in the time.
+
+## What else was run
+
+- The simulation passed 734 new seeds: 400 of `shed`, 150 of `keys`, 100 of `joint`, 80 of `vandal` and four of `thousand`.
+- The test of hiccups, for which `SLOW_AMONG_MANY` had been raised, passed on eight other seeds, with tails of 2.9 to 3.7 s against its 4.5.
+- Of the 28 scenarios of `jobs/` and `builds/`, 27 held beside `bcca14fe`. The other needs a build of format 1, and there was none.
+- The model checker was not run: no model had changed.
