@@ -1,6 +1,6 @@
 # The baseline
 
-The baseline is commit `4ba0c2b`, where the main job first ran from start to finish. It has no compaction, summaries or cache.
+The baseline is commit `4ba0c2b`, where the main job first ran from start to finish. It has no summaries or cache, and is measured with its compaction switched off.
 Later versions are measured against its binary, driven by the current `apiary-lab`. The latest figures are in
 [where the main job stands](where-the-main-job-stands.md).
 
