@@ -1,7 +1,7 @@
 # Journal
 
 One entry for each key decision: the problem, the options with their numbers, what was chosen, and what we got wrong.
-Many figures were taken on a busy machine, and say so. See [where the time goes now](the-farm-a-third-time.md), [after races and halos](the-farm-after-races-and-halos.md) and [on 49dae4aa](where-the-time-goes-on-49dae4aa.md), [where the main job stood before](where-the-main-job-stands.md), [the round side by side](the-round-side-by-side.md), [the final timings](the-final-timings.md) and [the baseline](baseline.md).
+Many figures were taken on a busy machine, and say so. See [where the time goes now](the-last-run-of-the-farm.md), [in the run before](the-farm-a-third-time.md), [after races and halos](the-farm-after-races-and-halos.md) and [on 49dae4aa](where-the-time-goes-on-49dae4aa.md), [where the main job stood before](where-the-main-job-stands.md), [the round side by side](the-round-side-by-side.md), [the final timings](the-final-timings.md) and [the baseline](baseline.md).
 
 **Bugs**
 - [Every known bug, fixed or not](bugs/README.md), and [what the fixes cost](what-the-fixes-cost.md)
@@ -134,7 +134,6 @@ Many figures were taken on a busy machine, and say so. See [where the time goes 
 - [A slice of the farm on one machine](the-farm-run.md), [the whole farm on separate machines](the-whole-farm.md), and [a smaller one](a-smaller-farm-on-separate-machines.md)
 - [The main job at full size on 49dae4aa](the-farm-on-49dae4aa.md), and [uneven boards on one machine](uneven-boards-on-one-machine.md)
 - Independent tests of [new tags, open packs and searches](testing-new-tags-open-packs-and-searches.md), [rounds and connections](testing-rounds-and-connections.md), and [parcels](testing-parcels-and-the-changed-tests.md)
-- [The last run of the whole farm](the-last-run-of-the-farm.md)
 - [What failed when seven changes met](when-seven-changes-met.md)
 - [Deterministic simulation](simulation.md)
 - [Aggregates that never subtract and never wrap](aggregates-that-never-subtract.md)
