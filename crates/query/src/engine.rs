@@ -41,7 +41,6 @@ use crate::referrals::Referrals;
 use crate::request::{Answer, Request, Sender};
 use crate::retry::{Attempt, Preparation};
 use crate::worker::{Client, Launcher, Permit, Session, Worker};
-use crate::write::RewriteRunner;
 
 /// A statement whose first rows take longer than this is logged, with where the time went.
 const SLOW: Duration = Duration::from_secs(1);
@@ -144,7 +143,7 @@ impl Engine {
             member,
             spreading,
             quarantine,
-            Some(Arc::new(RewriteRunner { engine: self.clone(), upkeep })),
+            Some(self.runner_of_rewrites_and(upkeep)),
         );
         let jobs = swarm.jobs.clone();
         (Engine { swarm: Some(Arc::new(swarm)), ..self }, jobs)

@@ -42,7 +42,6 @@ pub(crate) use self::materialized_view::CheckMaterialized;
 pub(crate) use self::on_conflict::{PlanConflictUpdate, ResolveConflicts};
 pub(crate) use self::remote::{FindCandidates, TestRows};
 pub(crate) use self::returning::ReturnRows;
-pub(crate) use self::shared::RewriteRunner;
 use apiary_exec::error::{Error, ErrorKind, Result};
 use apiary_exec::runtime::rewrites::Rewrites;
 use apiary_planner::catalog::Catalog;

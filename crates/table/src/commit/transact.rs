@@ -195,6 +195,7 @@ impl Transact {
             Redefinition::Alter { before, after }
                 if self.has_new_rows
                     && self.remove.is_empty()
+                    && after.has_other_ancestors_than(before)
                     && (&before.schema, &before.options) == (&after.schema, &after.options) =>
             {
                 OperationName::Write

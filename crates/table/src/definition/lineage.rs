@@ -171,6 +171,10 @@ impl Definition {
         restored_from.into_iter().map(|it| (name.clone(), it.0, it.1)).chain(copied_from).collect()
     }
 
+    pub(crate) fn has_other_ancestors_than(&self, other: &Definition) -> bool {
+        self.metadata.configuration.get(LINEAGE) != other.metadata.configuration.get(LINEAGE)
+    }
+
     /// This table once an `INSERT` has given it rows of `more`.
     pub(super) fn with_more_ancestors(
         &self,

@@ -26,7 +26,6 @@ use apiary_table::{
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-pub(crate) use self::task::RewriteRunner;
 use super::change::{Change, Recipe};
 use crate::distributed::swarm::{Spreading, Swarm};
 use crate::engine::Engine;

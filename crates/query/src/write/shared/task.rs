@@ -39,10 +39,19 @@ impl Wave {
     }
 }
 
-/// Runs the jobs of rewrites, and leaves those of the rest of `upkeep` to that.
-pub(crate) struct RewriteRunner {
-    pub(crate) engine: Engine,
-    pub(crate) upkeep: Option<Arc<dyn Runner>>,
+impl Engine {
+    /// What runs the jobs of rewrites, and leaves those of the rest of `upkeep` to that.
+    pub(crate) fn runner_of_rewrites_and(
+        &self,
+        upkeep: Option<Arc<dyn Runner>>,
+    ) -> Arc<dyn Runner> {
+        Arc::new(RewriteRunner { engine: self.clone(), upkeep })
+    }
+}
+
+struct RewriteRunner {
+    engine: Engine,
+    upkeep: Option<Arc<dyn Runner>>,
 }
 
 impl Runner for RewriteRunner {

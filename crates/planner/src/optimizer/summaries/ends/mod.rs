@@ -154,7 +154,7 @@ impl Search {
     /// Where the wanted rows are, if that can be told cheaply.
     pub(super) async fn run(&self, planning: &Planning, packs: &Indexes) -> Result<Option<Found>> {
         let times = if let Some(times) = self.near_each_last_row(planning, packs).await? {
-            Some(times.into())
+            Some(times)
         } else if !self.keys.is_empty() {
             futures::try_join!(self.by_rollups(planning, packs), self.nearest(planning))?.0
         } else if let Some(times) = self.nearest(planning).await? {

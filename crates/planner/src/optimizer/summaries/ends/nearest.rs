@@ -19,7 +19,7 @@ use datafusion::common::{Result, ScalarValue};
 use datafusion::execution::SessionState;
 use datafusion::logical_expr::{Expr, ident};
 
-use super::{LAST, MOST_GROUPS, SLACK, Search, from_rollups, key_name};
+use super::{LAST, MOST_GROUPS, SLACK, Search, SeriesTimes, from_rollups, key_name};
 use crate::optimizer::Planning;
 use crate::optimizer::summaries::lineage::{TABLE, column_of_table, table_column};
 use crate::summary::Summarised;
@@ -28,16 +28,16 @@ use crate::summary::packs::Indexes;
 /// How far apart the rows of a series are is judged by so many files.
 const FILES_SAMPLED: usize = 8;
 const MOST_ROWS_READ: usize = 1 << 16;
-/// Each group that has fallen silent adds a stretch, which is read of all the named series.
+/// Each group that has fallen silent adds a stretch to read.
 const MOST_SILENT: usize = 4;
 
 impl Search {
-    /// Stretches that have the last few rows of every group, if they are as close together as those of most series.
+    /// Times that have the last few rows of every group, if they are as close together as those of most series.
     pub(super) async fn near_each_last_row(
         &self,
         planning: &Planning,
         packs: &Indexes,
-    ) -> Result<Option<Stretches>> {
+    ) -> Result<Option<SeriesTimes>> {
         let is_series = |key: &Expr| table_column(key).is_some_and(|it| self.trace.is_series(it));
         if self.ends.first
             || self.ends.rows == 1 && self.counted.is_none()
@@ -51,30 +51,35 @@ impl Search {
         };
         let columns = (0..self.keys.len()).map(key_name).chain([LAST.to_owned()]).map(ident);
         let groups = self.grouped(self.table()?, [], [])?.project(columns)?;
-        let mut times = Stretches::from(stretch);
-        let first_times = times.clone().into();
-        let (groups, mut counted) = futures::try_join!(
+        let recent = SeriesTimes::from(Stretches::from(stretch.clone()));
+        let (groups, counted) = futures::try_join!(
             from_rollups(planning, packs, groups, MOST_GROUPS / 8),
-            self.count(planning, &first_times)
+            self.count(planning, &recent)
         )?;
         let Some(groups) = groups else { return Ok(None) };
-        let mut short = Vec::new();
+        let mut ends = Vec::new();
         for (row, last) in
             groups[LAST].as_primitive::<TimestampMicrosecondType>().iter().enumerate()
         {
             let key = groups.columns()[..self.keys.len()].iter();
-            let key = key.map(|it| ScalarValue::try_from_array(it, row)).collect::<Result<_>>()?;
-            short.extend(last.map(|last| (key, last.saturating_add(1))));
+            let key = key.map(|it| ScalarValue::try_from_array(it, row));
+            let key = key.collect::<Result<Vec<_>>>()?;
+            ends.extend(last.map(|last| (key, last.saturating_add(1))));
         }
-        let wanted = i64::from(self.ends.rows);
-        short.retain(|group| counted.get(group).is_none_or(|&rows| rows < wanted));
-        if (1..=MOST_SILENT).contains(&short.len()) {
-            let guesses = short.iter().map(|(_, end)| end.saturating_sub(micros)..*end);
-            times = guesses.chain(times.ranges().iter().cloned()).collect();
-            counted = self.count(planning, &times.clone().into()).await?;
-            short.retain(|group| counted.get(group).is_none_or(|&rows| rows < wanted));
+        let has_enough = |rows: Option<&i64>| rows.is_some_and(|it| *it >= self.ends.rows.into());
+        let (live, silent): (Vec<_>, Vec<_>) =
+            ends.into_iter().partition(|group| has_enough(counted.get(group)));
+        if silent.is_empty() || silent.len() > MOST_SILENT {
+            return Ok(silent.is_empty().then_some(recent));
         }
-        Ok(short.is_empty().then_some(times))
+        let (column, place) = self.series().unzip();
+        let value = |key: &[ScalarValue]| place.and_then(|it| SeriesTimes::text(&key[it]));
+        let guesses =
+            silent.iter().map(|(key, end)| (value(key), end.saturating_sub(micros)..*end));
+        let of_live = live.iter().map(|(key, _)| (value(key), stretch.clone()));
+        let times = SeriesTimes::new(column, guesses.chain(of_live)).in_whole_stretches();
+        let counted = self.count(planning, &times).await?;
+        Ok(silent.iter().all(|group| has_enough(counted.get(group))).then_some(times))
     }
 
     /// The stretch at the wanted end of the table, if as many rows in it pass as are wanted of one group.
