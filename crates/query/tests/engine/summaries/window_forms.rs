@@ -64,6 +64,8 @@ async fn windows_that_leave_a_row_for_each_partition_are_aggregates() {
     let numbered = "(SELECT *, row_number() OVER (PARTITION BY $key ORDER BY ts) AS a,
         row_number() OVER (PARTITION BY $key ORDER BY moisture DESC NULLS LAST, ts) AS z FROM $rows)";
     let picks = "max(CASE WHEN a = 1 THEN depth END), min(ts) FILTER (WHERE z = 1)";
+    // A sensor without moisture would have its first row first in both, and of two such twins each window may take either.
+    let apart = numbered.replace("NULLS LAST, ts)", "NULLS LAST, ts DESC)");
     check_all(&[
         (
             "SELECT DISTINCT $key, first_value(depth) OVER (PARTITION BY $key ORDER BY ts),
@@ -80,7 +82,7 @@ async fn windows_that_leave_a_row_for_each_partition_are_aggregates() {
         ("SELECT DISTINCT price, first_value(ts) OVER (PARTITION BY $key ORDER BY depth, ts) FROM $rows", false),
         (&format!("SELECT $key, {picks}, count(*) FROM {numbered} GROUP BY 1"), true),
         (&format!("SELECT $key, {picks} FROM {numbered} WHERE a = 1 OR z = 1 GROUP BY 1"), true),
-        (&format!("SELECT $key, {picks} FROM {numbered} WHERE a = 1 OR z = 9 GROUP BY 1"), false),
+        (&format!("SELECT $key, {picks} FROM {apart} WHERE a = 1 OR z = 9 GROUP BY 1"), false),
         (&format!("SELECT $key, {picks}, max(ts) FROM {numbered} WHERE a = 1 OR z = 1 GROUP BY 1"), false),
         (&format!("SELECT mode, {picks} FROM {numbered} GROUP BY 1"), false),
         ("SELECT $key, (array_agg(ts ORDER BY moisture NULLS LAST, ts))[1], min(moisture) FROM $rows GROUP BY 1", true),
