@@ -50,3 +50,5 @@ The recipes, with Mosquitto and Telegraf, went through a cut of 20 minutes, 46 k
 
 **A wrong guess.** At first the manifest joined neighbouring batches whose lines had all been given their times, since each such line is a point of its own. Under a primary key without the time they are not, and a token that only adds replaced one again.
 The three runs of `outage.py` were made before that was undone. They have no such lines.
+
+The cut of 20 minutes was run again on a release build of 4bf78805, which has [the independent test's mends](testing-gathered-batches.md), on a busy machine. With 51 kills of the forwarder and 49 of nodes, none of each recipe's 89,357 readings was lost or doubled, and no time was off by over 0.09 s.
