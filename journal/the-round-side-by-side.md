@@ -11,7 +11,7 @@ Each program was a plain `cargo build --release --locked`, and the newer commit'
     apiary-lab writes --scenarios closed --duration 20s --binary PROGRAM
     apiary-lab mixed --density real --rows 200000000 --lead-in 5s --duration 40s --peer-duration 0s --check-for 8s --round N --data-dir DIR --kept NAME --binary PROGRAM
 
-**The machine's host was short of processors, and most of all in the newer build's last two turns.** Over the three commands of a turn, the cores waited 53, 43 and 108 s for it with `49dae4aa`, and 25, **440 and 975** with `5d8e5575`.
+**The machine's host was short of processors, and most of all in the newer build's last two turns.** Over the commands of a turn, the last of which also ran `operators`, the cores waited 53, 43 and 108 s for it with `49dae4aa`, and 25, **440 and 975** with `5d8e5575`.
 We do not know in which command. So only the first pair is a fair one, and there was no time to repeat the others. Bold marks what is worse than in the older build's turn.
 
 ### On the uneven slice
