@@ -53,7 +53,10 @@ Each of 300 nodes sends 100 rows as fast as it is answered. No write failed, and
 | PUTs and GETs a write | 1.14, 13.7 | 1.12, 13.5 | 1.21, 14.4 | 1.18, 14.2 | 1.44, 17.1 | 1.52, 18.2 |
 
 **In the fair pair the p99 has halved, but the median is a third longer and 18% fewer writes are done.** The p99 still misses the 0.75 that we wanted. `bcca14fe`, on another machine, did 876 a second with 0.32 and 0.78, so most of that trade is older than the last merge.
-**The other two runs are far worse.** Those are the turns in which the host was short, and starting and auditing took them 10 s longer too. We think that is the cause, but have not shown it. Run this again on a quiet machine before trusting either reading.
+**The other two runs are far worse.** Those are the turns in which the host was short, and starting and auditing took them 10 s longer too. We think that is the cause, but have not shown it.
+
+On a quiet machine the final code, `b8fd5145`, then took three turns with `bcca14fe`. It did 831, 837 and 858 writes a second with a p99 of 0.70, 0.71 and 0.72, against 810, 856 and 875 with 0.69, 0.72 and 0.72.
+So the two bad runs did not recur, the last merge costs writes nothing, and the p99 was under 0.75 there. `49dae4aa` was not among those turns.
 
 ### Questions near the store
 
