@@ -13,8 +13,14 @@ use xtask::workspace_root;
 
 use crate::cargo;
 
-/// This suite takes nearly three times as long as any other, so it starts first.
-const LONGEST: &str = "crates/apiary/tests/answers.rs";
+/// These suites take minutes, so they start first, and in this order.
+const LONGEST: [&str; 5] = [
+    "crates/apiary/tests/answers.rs",
+    "crates/query/tests/engine/main.rs",
+    "crates/apiary/tests/clients/main.rs",
+    "crates/apiary/tests/swarm/main.rs",
+    "crates/apiary/tests/memory.rs",
+];
 /// These suites run real processes and wait out real leases, so they are the next longest.
 const ON_PROCESSES: &str = "crates/apiary/tests/";
 /// The tests of these crates run on a simulated clock, so a busy machine cannot fail them.
@@ -47,7 +53,10 @@ pub(crate) fn build(flags: &str, built: impl FnMut(Suite)) -> Result<()> {
 
 /// Puts the longest first, so that the shortest are left to fill the last free places.
 pub(crate) fn sort(suites: &mut [Suite]) {
-    suites.sort_by_key(|suite| (suite.name != LONGEST, !suite.name.starts_with(ON_PROCESSES)));
+    suites.sort_by_key(|suite| {
+        let place = LONGEST.iter().position(|name| *name == suite.name);
+        (place.unwrap_or(LONGEST.len()), !suite.name.starts_with(ON_PROCESSES))
+    });
 }
 
 /// Returns the names of the commands that failed. Cargo would run suites one after another, but tests
