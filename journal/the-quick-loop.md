@@ -54,6 +54,21 @@ The changes were not timed apart. The program maps 191 MiB, against 184, with th
 `cargo xtask test` on a clean clone of 4bb61c55 took 23.5 minutes on 32 cores, where 49dae4aa took 28. The aim is 20. Everything was built after 9.2 minutes, with the lints and the simulated suites beside it, and the aim for that is 11.
 This is one run, and another build shared the cores for its first two minutes. The suites on real processes take 11.5 minutes, and the history 2.3.
 
+## Why CI stays over 20 minutes
+
+By 5f43dcfd a whole run took 29 minutes, and the engine's suite, which takes five, began last. We guessed that the suites mostly wait, and tried one run on an idle machine of 32 cores with the longest first and six at once, for four.
+
+| phase | ended after, s | cores busy |
+| --- | --- | --- |
+| the program is built, with the lints and the simulated suites beside it | 610 | 79% |
+| all tests are built | 668 | |
+| the other suites | 1,242 | 87% |
+| the history, alone | 1,385 | 14% |
+
+It passed, in 23 minutes. **The guess was wrong: the suites are bound by the processor.** With six at once each took a third to a half longer, and the longest single test took all 565 s of its suite.
+So no order reaches 20 minutes, and it takes a sixth less work. We kept the order and left four at once, since some suites judge time, and a full machine would fail them by chance.
+The build's longest path still has 182 s of two of DataFusion's front ends. On another machine of the same kind a plain `cargo build --release` took 15 minutes, downloads included, and we do not know why.
+
 ## What is left
 
 - 250 s of DataFusion's front ends have the same fault. Version 56 mends it, and waits for `datafusion-pg-catalog` and `arrow-pg`.
