@@ -11,6 +11,7 @@ use crate::{Env, Moment};
 
 /// Stores state the time in whole seconds, so a smaller disagreement proves nothing.
 const TOLERANCE: TimeDelta = TimeDelta::seconds(2);
+const DATES_GRAIN: TimeDelta = TimeDelta::seconds(1);
 /// The machines of one store agree on the time to within this. A longer step is a leap.
 const MOST_DISORDER: TimeDelta = TimeDelta::seconds(60);
 /// A clock that leaps all the time must not fill the memory.
@@ -116,6 +117,9 @@ impl StoreClock {
         let (then, stated_then) = state.latest_stated;
         if stated + (now - then) / DRIFT > stated_then + (now - then) {
             state.latest_stated = (now, stated);
+        } else if stated_then + (sent - then) - (then - sent) > stated + DATES_GRAIN {
+            // The store cut off less than this, so the machine's own clock is ahead.
+            state.latest_stated = (sent, stated + DATES_GRAIN);
         }
         let time = state.time_at(now);
         if let Some((moment, start)) = state.in_step_since {
@@ -161,6 +165,7 @@ impl StoreClock {
     pub(crate) fn skip(&self, duration: Duration) {
         let mut state = self.state.lock();
         state.anchor.1 += duration;
+        state.latest_stated.1 += duration;
         state.skipped += duration;
         state.moved_at = self.env.now();
     }
@@ -188,5 +193,20 @@ mod tests {
         env.sleep(Duration::from_secs(45)).await;
         clock.observe(sent, truth);
         assert_eq!(clock.now(), truth + TimeDelta::seconds(45));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn machines_that_are_a_little_ahead_or_behind_come_to_agree() {
+        let (env, start) = (Env::simulated(0), DateTime::UNIX_EPOCH + TimeDelta::days(20_000));
+        let clock = |ms| StoreClock::new(env.clone(), start + TimeDelta::milliseconds(ms));
+        let (clocks, began) = ([-1_900, 0, 900].map(clock), env.now());
+        let truth = || start + env.since(began);
+        for _ in 0..50 {
+            let (sent, stated) = (env.now(), DateTime::from_timestamp(truth().timestamp(), 0));
+            env.sleep(Duration::from_millis(70)).await;
+            clocks.iter().for_each(|clock| clock.observe(sent, stated.unwrap()));
+        }
+        let errors_ms = clocks.map(|it| it.agreed_time_ms(env.now()) - truth().timestamp_millis());
+        assert!(errors_ms.iter().all(|it| it.abs() < 150), "{errors_ms:?}");
     }
 }

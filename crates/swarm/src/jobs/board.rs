@@ -1,6 +1,7 @@
 //! The board: which jobs are open. It is a chain in which each entry is the whole list.
 //!
-//! Every node [polls](super::polling) for its next entry.
+//! Every node [polls](super::polling) for its next entry. Hundreds would pay for each change with a search for the last. So
+//! whoever writes an entry also overwrites a hint with a copy, and while the board keeps changing they poll that.
 //!
 //! The board decides nothing. A job that is taken down too soon is posted again by whoever waits for
 //! it, and one that is left up too long is taken down by whoever sees that it has ended. So its floor
@@ -11,7 +12,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use apiary_bucket::{Bucket, Chain, Claim, Env, Moment, Result, Slot, Watched};
-use futures::future::try_join_all;
+use futures::StreamExt;
+use futures::stream::FuturesOrdered;
 use serde::{Deserialize, Serialize};
 
 use super::Error;
@@ -38,11 +40,17 @@ const LONG_UNSEEN: Duration = Duration::from_secs(1);
 const LONGEST_GAP: Duration = Duration::from_secs(15);
 const MOST_CHANGES_BETWEEN_POLLS: u64 = 200;
 
+/// The hint may have missed a change, so the chain is polled after so many polls in a row have found none.
+const MOST_FRUITLESS_POLLS: u32 = 2;
+
 /// How many entries the loser of a race reads at once.
 const READ_AHEAD: u64 = 4;
 
 /// The open jobs.
 pub(super) type Postings = BTreeMap<JobKey, Posting>;
+
+/// A recent entry, and its slot.
+type Hint = (Slot, Arc<Postings>);
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(from = "Spelling", into = "Spelling")]
@@ -310,16 +318,23 @@ impl Board {
         // Nodes that start together, as after a power cut, would otherwise poll at the same instants for ever.
         let (place, started) = (env.random_fraction(), env.now());
         let (mut share, unhurried) = (place, chain(&self.member.bucket().unhurried()));
+        let mut fruitless = 0;
         loop {
             let (mut sent, before) = (env.now(), self.known.read(|known| known.next));
+            let is_by_hint = fruitless < MOST_FRUITLESS_POLLS && self.is_one_of_many_awake();
             let chain = if self.is_one_of_many_asleep() { &unhurried } else { &self.chain };
-            if let Err(error) = self.refresh_by(chain).await {
+            let polled = match is_by_hint {
+                true => self.refresh_by_hint().await,
+                false => self.refresh_by(chain).await,
+            };
+            if let Err(error) = polled {
                 tracing::debug!(%error, "cannot read the board");
                 back_off(env).await;
             }
             let seen = self.known.read(|known| known.next);
+            fruitless = if seen == before { fruitless.saturating_add(1) } else { 0 };
             // Making sure that a new entry is the last was as good as a poll.
-            if seen != before && self.is_hinted() {
+            if seen != before && self.is_hinted() && !is_by_hint {
                 sent = sent.max(env.now().earlier_by(self.member.bucket().round_trip()));
             }
             let mut interval = self.own_interval().mul_f64(share);
@@ -343,6 +358,28 @@ impl Board {
     /// The polls of such nodes are most of a large swarm's idle bill. See `journal/an-idle-boards-bill.md`.
     fn is_one_of_many_asleep(&self) -> bool {
         self.postings().is_empty() && self.own_interval() == polling::SLOWEST && self.is_hinted()
+    }
+
+    fn is_one_of_many_awake(&self) -> bool {
+        let (roster, now) = (self.member.roster(), self.env().now());
+        self.known.read(|known| known.changes.awake(&roster, now)) > polling::MANY
+            && self.own_interval() < polling::SLOWEST
+            && self.is_nearly_current()
+    }
+
+    /// Takes the hint for the head, unless it is missing or far ahead.
+    async fn refresh_by_hint(&self) -> Result<()> {
+        let (asked_at, next) = (self.env().now(), self.known.read(|known| known.next));
+        match self.member.bucket().get_hint::<Hint>(keys::BOARD_HINT).await? {
+            Some((slot, postings))
+                if slot.0.saturating_sub(next.0) < MOST_CHANGES_BETWEEN_POLLS =>
+            {
+                self.learn(slot, postings);
+                self.confirm(asked_at);
+                Ok(())
+            }
+            _ => self.refresh().await,
+        }
     }
 
     /// Reads on to the head.
@@ -393,8 +430,8 @@ impl Board {
 
     /// The head, searched for from the hint if that leads to it.
     async fn head_by_hint(&self, first_unread: Slot) -> Result<Option<(Slot, Arc<Postings>)>> {
-        let hinted = self.member.bucket().get_hint(keys::BOARD_HINT).await?;
-        if let Some(hinted) = hinted.filter(|&hinted| hinted >= first_unread)
+        let hint = self.member.bucket().get_hint::<Hint>(keys::BOARD_HINT).await?;
+        if let Some((hinted, _)) = hint.filter(|hint| hint.0 >= first_unread)
             && let Some(head) = self.chain.head(hinted).await?
         {
             return Ok(Some(head));
@@ -407,7 +444,7 @@ impl Board {
         self.member.roster().alive().count() > participant_set::SMALLEST
     }
 
-    fn leave_hint(&self, won: Slot) {
+    fn leave_hint(&self, won: Hint) {
         let bucket = self.member.bucket().clone();
         let hint = async move { bucket.put_hint(keys::BOARD_HINT, &won).await.ok() };
         self.member.bucket().spawn(hint).detach();
@@ -472,10 +509,11 @@ impl Board {
     /// trips ago, so on a busy board whoever lost once would keep losing.
     async fn catch_up(&self) -> Result<()> {
         let next = self.known.read(|known| known.next);
-        let slots = || (next.0..next.0 + READ_AHEAD).map(Slot);
-        let entries = try_join_all(slots().map(|slot| self.chain.read(slot))).await?;
-        for (slot, entry) in slots().zip(entries) {
-            let Some(postings) = entry else { return Ok(()) };
+        let read = |slot| async move { (slot, self.chain.read(slot).await) };
+        let mut entries =
+            FuturesOrdered::from_iter((next.0..next.0 + READ_AHEAD).map(Slot).map(read));
+        while let Some((slot, entry)) = entries.next().await {
+            let Some(postings) = entry? else { return Ok(()) };
             self.learn(slot, postings);
         }
         self.refresh().await
@@ -505,7 +543,7 @@ impl Board {
                 }
                 self.learn(next, after.clone());
                 if self.is_hinted() {
-                    self.leave_hint(next);
+                    self.leave_hint((next, after));
                 }
             }
             self.pending.lock().retain(|pending| !edits.contains(pending));

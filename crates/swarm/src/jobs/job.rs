@@ -159,6 +159,11 @@ impl From<Verdict> for Outcome {
     }
 }
 
+/// Nodes tell each other when a task is late by the age of its job, and [`Bucket::store_time`] may be seconds out.
+fn agreed_time(bucket: &Bucket) -> DateTime<Utc> {
+    DateTime::from_timestamp_millis(bucket.agreed_time_ms()).unwrap_or_default()
+}
+
 /// In the bucket this is a line of JSON, followed by the plan. One checksum covers both.
 /// Nodes of every build must be able to read the line, since their collectors honour its pins. Only
 /// those of its own build read the plan.
@@ -210,7 +215,7 @@ impl Job {
         born: Slot,
     ) -> Job {
         let Spec { kind, statement, plan, stages, pins, answer_reads_pins } = spec;
-        let (taker, submitted) = (member.lease().node(), member.bucket().store_time());
+        let (taker, submitted) = (member.lease().node(), agreed_time(member.bucket()));
         let worker_set =
             worker_set.iter().filter(|node| participant_set.holds(node) || node.id == taker);
         let placement = Placement::new(&stages, &Vec::from_iter(worker_set.cloned()), taker, nonce);
@@ -289,7 +294,7 @@ impl Job {
 
     /// The time since it was submitted, as far as the two nodes agree on the store's clock.
     pub(super) fn age_ms(&self, bucket: &Bucket) -> u64 {
-        (bucket.store_time() - self.submitted).num_milliseconds().try_into().unwrap_or(0)
+        (agreed_time(bucket) - self.submitted).num_milliseconds().try_into().unwrap_or(0)
     }
 
     pub(super) fn waking(&self) -> Duration {
@@ -323,6 +328,15 @@ impl Job {
         let is_grouped = |input: &&Input| input.stage() == stage && **input != Input::Whole(stage);
         let mut stages = self.inputs.iter().enumerate();
         stages.find_map(|(relays, inputs)| Some((relays, *inputs.iter().find(is_grouped)?)))
+    }
+
+    /// The relay that reads `task`, if its stage is such a one.
+    pub(super) fn relay_of(&self, task: TaskId) -> Option<TaskId> {
+        let (stage, Input::Grouped { size, .. }) = self.relays_of_wide(task.stage)? else {
+            return None;
+        };
+        let index = task.index.checked_div(size)?;
+        (index < self.placement.tasks(stage)).then_some(TaskId { stage, index })
     }
 
     /// Whether `stage` is such a one, or its relays. It would cost too much to look after each of their tasks. So the job
@@ -414,14 +428,17 @@ impl Job {
     }
 
     /// Whether somebody who joins the job, now that it is off the board, may have to read what it pins.
-    /// A failed one may be tried again on the same data, and one that has not ended goes on.
+    /// A failed one may be tried again on the same data, and one that has not ended goes on. Any last step opens the plan's tables.
     pub(super) async fn still_needs_pins(&self, bucket: &Bucket) -> Result<bool> {
         if !self.is_joinable {
             return Ok(false);
         }
         match self.outcome(bucket).await {
             Ok(Some(Outcome::Cancelled)) => Ok(false),
-            Ok(Some(Outcome::Succeeded)) => Ok(self.answer_reads_pins),
+            Ok(Some(Outcome::Succeeded)) if self.answer_reads_pins => Ok(true),
+            Ok(Some(Outcome::Succeeded)) => {
+                Ok(!bucket.has(&self.key().last_step(self.nonce)).await?)
+            }
             Err(error) if !error.is_damage() => Err(error),
             Ok(Some(Outcome::Failed(_)) | None) | Err(_) => Ok(true),
         }

@@ -45,7 +45,7 @@ pub(super) const LAGGARDS: &str = "hints/_swarm/laggards";
 /// Overwritten every few minutes while questions are asked.
 pub(super) const ASKED: &str = "hints/_swarm/asked";
 
-/// A recent slot of that chain.
+/// A copy of a recent entry of the board.
 pub(super) const BOARD_HINT: &str = "hints/_swarm/board";
 
 /// The folder of jobs.

@@ -107,7 +107,7 @@ impl LastStep {
 
     async fn end(&self, outcome: Outcome) -> Result<(), Error> {
         let Some(slot) = &self.slot else { return Ok(()) };
-        match outcome.write(&self.bucket, slot).await? {
+        match outcome.write(&self.bucket.pressing(), slot).await? {
             Outcome::Cancelled => Err(Error::Cancelled),
             Outcome::Succeeded | Outcome::Failed(_) => Ok(()),
         }

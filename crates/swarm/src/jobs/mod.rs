@@ -683,7 +683,7 @@ impl Handle {
         slot: AnswerSlot,
         ours: T,
     ) -> Result<T, Error> {
-        let (job, bucket) = (&self.view.job, self.jobs.worker.bucket());
+        let (job, bucket) = (&self.view.job, self.jobs.worker.bucket().pressing());
         let (copy, key) =
             (job.key().answer_copy(job.nonce, slot), job.key().answer(job.nonce, slot));
         let ours = match bucket.claim(&copy, checksum::encode(&copy, &ours)).await? {

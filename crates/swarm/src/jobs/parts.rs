@@ -87,22 +87,34 @@ pub(super) async fn run(
     deal: &Deal,
 ) -> Result<Bytes, Fault> {
     let _in_parts = view.reports.run_in_parts();
-    view.plan.combine(&whole, &collect(view, Some(name), &whole.inputs, deal).await?)
+    view.plan.combine(&whole, &collect(view, name, &whole.inputs, deal).await?)
 }
 
-/// The results of the parts of `deal`, which no round has. Only small ones are fetched.
-pub(super) async fn collect_unasked(
-    view: &View,
-    inputs: &Results,
-    deal: &Deal,
-) -> Result<Vec<Bytes>, Fault> {
-    collect(view, None, inputs, deal).await
+/// The results of the parts of `deal`, which no round has. `None` once one of them should be made here.
+pub(super) async fn await_unasked(view: &View, deal: &Deal) -> Option<Vec<Bytes>> {
+    let missing = &Watched::new(BTreeSet::from_iter(0..deal.holders.len()));
+    let results = deal.parts().map(|part| async move {
+        let is_due = async {
+            match patience_if_small(view, deal, part.number) {
+                Some(patience) => leave_to_holder(view, deal, part, patience).await,
+                None => std::future::pending().await,
+            }
+        };
+        let result = tokio::select! {
+            biased;
+            result = result_of(view, deal.task, part.number, missing) => Ok(result),
+            () = is_due => Err(()),
+        };
+        missing.change(|missing| missing.remove(&part.number));
+        result
+    });
+    try_join_all(Vec::from_iter(results)).await.ok()
 }
 
-/// The results of the parts of `deal`, for this node if it is the `claimant` of their task.
+/// The results of the parts of `deal`, for the node of this `name`, which has claimed their task.
 async fn collect(
     view: &View,
-    claimant: Option<NodeId>,
+    name: NodeId,
     inputs: &Results,
     deal: &Deal,
 ) -> Result<Vec<Bytes>, Fault> {
@@ -113,18 +125,10 @@ async fn collect(
     let missing = &Watched::new(BTreeSet::from_iter(asked));
     let results = deal.parts().map(|part| async move {
         let in_the_end = async {
-            let head_starts = claimant.map_or(TIMINGS.head_starts, |_| Default::default());
-            let patience = patience_if_small(view, deal, part.number, head_starts);
-            match (patience, claimant) {
-                (Some(patience), Some(_)) => view.bucket.env().sleep(patience).await,
-                (Some(patience), None) => {
-                    view.bucket
-                        .env()
-                        .timeout(patience, until_holder_is_late(view, deal, part))
-                        .await;
-                }
-                (None, Some(name)) => until_worth_fetching(view, name, deal, part.number).await,
-                (None, None) => std::future::pending().await,
+            let patience = patience_if_small(view, deal, part.number);
+            match patience {
+                Some(patience) => leave_to_holder(view, deal, part, patience).await,
+                None => until_worth_fetching(view, name, deal, part.number).await,
             }
             let _turn =
                 if patience.is_some() { &view.hasty_parts } else { fetching }.acquire().await;
@@ -164,12 +168,9 @@ pub(super) fn are_small(view: &View, task: TaskId) -> bool {
 
 /// If the part of this `number` is small and only its holder has been asked, when to fetch it at full speed. A slow holder is
 /// asked by every late task near it, and would take as long as those themselves.
-fn patience_if_small(
-    view: &View,
-    deal: &Deal,
-    number: usize,
-    (for_eased, for_sound): (Duration, Duration),
-) -> Option<Duration> {
+fn patience_if_small(view: &View, deal: &Deal, number: usize) -> Option<Duration> {
+    let (for_eased, for_sound) =
+        deal.unasked_since.map_or(Default::default(), |_| TIMINGS.head_starts);
     let ((_, times), parts) = (TIMINGS.small_part, deal.holders.len() as u32);
     if !is_small(view, deal.task, deal.holders[number])
         || deal.beside.contains_key(&number)
@@ -194,15 +195,20 @@ fn task_of_holder(view: &View, stage: usize, part: Part) -> Option<TaskId> {
     view.job.tasks(stage).find(|&it| view.job.placement.owner(it) == Some(holder))
 }
 
-/// Resolves if the holder of `part` turns out to be well behind with its own task, before which it makes no part unasked.
-async fn until_holder_is_late(view: &View, deal: &Deal, part: Part) {
-    // Until then the task's own node is likely to be done before a fetch would be.
-    let usual = Duration::from_millis(deal.usual_ms.unwrap_or(0));
-    view.bucket.env().sleep(usual + TIMINGS.cheap_fetch).await;
-    match task_of_holder(view, deal.task.stage, part) {
-        Some(own) if view.cursor(own).is_touched(&view.bucket).await == Ok(false) => {}
-        _ => std::future::pending().await,
-    }
+/// Waits out this `patience` for a small `part`, or less if its holder turns out to be well behind with its own task.
+async fn leave_to_holder(view: &View, deal: &Deal, part: Part, patience: Duration) {
+    let env = view.bucket.env();
+    let Some(since) = deal.unasked_since else { return env.sleep(patience).await };
+    let is_behind = async {
+        // Until then the task's own node is likely to be done before a fetch would be.
+        let usual = Duration::from_millis(deal.usual_ms.unwrap_or(0));
+        env.sleep_until(since + usual + TIMINGS.cheap_fetch).await;
+        match task_of_holder(view, deal.task.stage, part) {
+            Some(own) if view.cursor(own).seems_under_way(&view.bucket).await == Ok(true) => {}
+            _ => std::future::pending().await,
+        }
+    };
+    env.timeout(since + patience - env.now(), is_behind).await;
 }
 
 /// Leaves the part of this `number` to the nodes that `deal` names, and to the others who are running its task.
@@ -290,9 +296,9 @@ impl<'a> PartMaker<'a> {
         }
     }
 
-    /// Does this node's parts of `task`, unless anything is in its chain.
-    pub(super) async fn help_if_untouched(&self, task: TaskId) {
-        if self.view.cursor(task).is_touched(&self.view.bucket).await == Ok(false) {
+    /// Does this node's parts of `task`, if that is still under way.
+    pub(super) async fn help_if_under_way(&self, task: TaskId) {
+        if self.view.cursor(task).seems_under_way(&self.view.bucket).await == Ok(true) {
             let holders = self.view.plan.parts(task);
             let deal = &Deal { holders, ..Deal::summons(task, Duration::ZERO, None) };
             join_all(self.begin(deal).into_iter().map(|part| self.make(deal, part))).await;

@@ -27,7 +27,7 @@ const FASTEST: Duration = Duration::from_millis(20);
 const LULL_PER_POLL: u32 = 10;
 /// Hundreds of nodes cost more to keep awake, and their jobs are long enough to wait for them. A round is not.
 const LULL_PER_POLL_OF_MANY: u32 = 4;
-const MANY: u32 = 256;
+pub(super) const MANY: u32 = 256;
 /// After this lull, polls are at their slowest.
 pub(super) const ASLEEP_AFTER: Duration = SLOWEST.saturating_mul(LULL_PER_POLL);
 
@@ -40,11 +40,8 @@ const MOST_GETS_PER_SECOND: f64 = 2_500.0;
 const BUSTLE_FADES_IN: Duration = Duration::from_secs(1);
 /// That count is too low at the start of a run of jobs, so they are also counted over this time.
 const SURGE_FADES_IN: Duration = Duration::from_millis(250);
-/// Hundreds go by this time instead, and keep to less, since their jobs last long.
-const HABIT_FADES_IN: Duration = Duration::from_secs(10);
-const GETS_PER_SECOND_OF_MANY: f64 = 2_000.0;
-/// But a poll takes about four GETs however many changes it finds, so they need never be slower than this.
-const SLOWEST_POLL_PER_NODE: Duration = Duration::from_micros(1_100);
+/// Hundreds poll a hint, so changes cost them nothing. They keep to less, since their jobs last long.
+const POLL_PER_NODE_OF_MANY: Duration = Duration::from_micros(750);
 
 /// When a node that is at its slowest polls next. Its `place`, between 0 and 1, spreads the swarm's polls
 /// as thinly as those of one that is awake.
@@ -87,8 +84,6 @@ pub(super) struct Changes {
     bustle: f64,
     /// The same over a shorter time.
     surge: f64,
-    /// And over a longer.
-    habit: f64,
 }
 
 impl Changes {
@@ -102,8 +97,6 @@ impl Changes {
         self.bustle = self.bustle(now) + count as f64 / BUSTLE_FADES_IN.as_secs_f64();
         self.surge = self.faded(self.surge, SURGE_FADES_IN, now)
             + count as f64 / SURGE_FADES_IN.as_secs_f64();
-        self.habit = self.faded(self.habit, HABIT_FADES_IN, now)
-            + count as f64 / HABIT_FADES_IN.as_secs_f64();
         self.latest.retain(|&(participant_set, at)| {
             participant_set > concerned && now - at < ASLEEP_AFTER
         });
@@ -127,6 +120,18 @@ impl Changes {
         rate * (-lull.div_duration_f64(fades_in)).exp()
     }
 
+    fn recent(&self, now: Moment) -> impl DoubleEndedIterator<Item = &(ParticipantSet, Moment)> {
+        self.latest.iter().filter(move |&&(_, at)| now - at < ASLEEP_AFTER)
+    }
+
+    /// How many nodes recent changes have concerned.
+    pub(super) fn awake(&self, roster: &Roster, now: Moment) -> u32 {
+        let Some((widest, _)) = self.recent(now).next() else { return 0 };
+        let (size, among) = self.counted;
+        let is_counted = *widest == self.latest[0].0 && among == roster.nodes().len();
+        (if is_counted { size } else { widest.size(roster) }) as u32
+    }
+
     /// How long the nodes at the edge of `participant_set` now wait between polls. Those within wait no longer.
     pub(super) fn interval(
         &self,
@@ -135,23 +140,13 @@ impl Changes {
         is_any_open: bool,
         now: Moment,
     ) -> Duration {
-        let recent = || self.latest.iter().filter(|&&(_, at)| now - at < ASLEEP_AFTER);
-        let concerned = recent().rfind(|&&(concerned, _)| concerned >= participant_set);
-        let (Some(&(_, at)), Some((widest, _))) = (concerned, recent().next()) else {
-            return SLOWEST;
-        };
-        let (size, among) = self.counted;
-        let is_counted = *widest == self.latest[0].0 && among == roster.nodes().len();
-        let awake = if is_counted { size } else { widest.size(roster) } as u32;
-        let within = |gets_per_second: f64, changes: f64| {
-            let polls_to_spare = gets_per_second / f64::from(awake) - changes;
-            Duration::try_from_secs_f64(polls_to_spare.recip()).unwrap_or(SLOWEST)
-        };
-        // Hundreds poll so seldom that a few changes together would pass for a run, and hold up the very jobs that they are.
+        let concerned = self.recent(now).rfind(|&&(concerned, _)| concerned >= participant_set);
+        let Some(&(_, at)) = concerned else { return SLOWEST };
+        let awake = self.awake(roster, now);
+        let polls_to_spare = MOST_GETS_PER_SECOND / f64::from(awake) - self.expected_rate(now);
         let affordable = match awake > MANY {
-            true => within(GETS_PER_SECOND_OF_MANY, self.faded(self.habit, HABIT_FADES_IN, now))
-                .min(SLOWEST_POLL_PER_NODE * awake),
-            false => within(MOST_GETS_PER_SECOND, self.expected_rate(now)),
+            true => POLL_PER_NODE_OF_MANY * awake,
+            false => Duration::try_from_secs_f64(polls_to_spare.recip()).unwrap_or(SLOWEST),
         };
         let fastest = FASTEST.max(POLL_PER_NODE * awake).max(affordable);
         let lull_per_poll =

@@ -52,15 +52,18 @@ pub(super) struct Deal {
     pub(super) waited_ms: u64,
     /// The median time of the tasks of its stage that have ended.
     pub(super) usual_ms: Option<u64>,
+    /// If it is in no round, since when its parts have been expected [unasked](super::unasked).
+    #[serde(skip)]
+    pub(super) unasked_since: Option<Moment>,
 }
 
 impl Deal {
     /// Summons the stand-bys of `task`, and no more.
     pub(super) fn summons(task: TaskId, waited: Duration, usual: Option<Duration>) -> Deal {
-        let (to, holders, beside, instead) = Default::default();
+        let (to, holders, beside, instead, unasked_since) = Default::default();
         let (waited_ms, usual_ms) =
             (waited.as_millis() as u64, usual.map(|it| it.as_millis() as u64));
-        Deal { task, to, holders, beside, instead, waited_ms, usual_ms }
+        Deal { task, to, holders, beside, instead, waited_ms, usual_ms, unasked_since }
     }
 
     /// The node that is to make the part of this `number`, unless that is left to whoever needs it.

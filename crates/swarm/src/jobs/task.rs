@@ -21,7 +21,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use apiary_bucket::{Bucket, Chain, Claim, Result, Slot};
+use apiary_bucket::{Bucket, Chain, Claim, Result, Slot, checksum};
 use async_trait::async_trait;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -232,6 +232,12 @@ impl State {
         running.map(|attempt| attempt.node)
     }
 
+    /// Whether nothing has happened to the task but claims.
+    pub(super) fn is_under_way(&self) -> bool {
+        self.ending.is_none()
+            && self.since_restart().iter().all(|it| it.state == AttemptState::Running)
+    }
+
     /// The [names](Attempt::name) of the holders.
     pub(super) fn running_names(&self) -> impl Iterator<Item = NodeId> {
         self.attempts.iter().filter(|it| it.state == AttemptState::Running).map(Attempt::name)
@@ -405,9 +411,16 @@ impl Cursor {
         }
     }
 
-    /// Whether the chain has any entry. That does not fetch an output.
-    pub(super) async fn is_touched(&self, bucket: &Bucket) -> Result<bool> {
-        Ok(self.next > Slot::FIRST || bucket.has(&self.chain.key(Slot::FIRST)).await?)
+    /// Whether the task is [under way](State::is_under_way), as far as its first entry tells. That does not fetch a long output.
+    pub(super) async fn seems_under_way(&self, bucket: &Bucket) -> Result<bool> {
+        /// Enough for a few claims.
+        const READ_BYTES: u64 = 512;
+        if self.next > Slot::FIRST {
+            return Ok(self.state.is_under_way());
+        }
+        let key = self.chain.key(Slot::FIRST);
+        let Some(first) = bucket.get_range(&key, 0..READ_BYTES).await? else { return Ok(true) };
+        Ok(checksum::decode(&key, &first.bytes).is_ok_and(|it: State| it.is_under_way()))
     }
 
     /// Reads on to the head. An ending follows a claim, so unless the job has made that, it is most

@@ -114,12 +114,16 @@ async fn a_finished_job_keeps_its_pins_until_it_is_swept_if_a_joiner_would_need_
         ..Sum::of(4, 1.0).spec(Kind::Query)
     };
     swarm.wait(&jobs.submit("a", spec("needed", true)).await.unwrap()).await.unwrap();
-    swarm.wait(&jobs.submit("b", spec("not read again", false)).await.unwrap()).await.unwrap();
+    let answered = jobs.submit("b", spec("not read again", false)).await.unwrap();
+    swarm.wait(&answered).await.unwrap();
+    answered.last_step().succeed().await.unwrap();
+    drop(answered);
+    swarm.wait(&jobs.submit("c", spec("not yet answered", false)).await.unwrap()).await.unwrap();
     swarm.wait(&jobs.submit_unnamed(spec("not joinable", true)).await.unwrap()).await.unwrap();
     swarm.env().sleep(secs(300.0)).await;
     assert_eq!(swarm.open_jobs(), 0);
     let pins = async || Vec::from_iter(jobs::pins(&swarm.node(1).member).await.unwrap());
-    assert_eq!(pins().await, ["needed"]);
+    assert_eq!(pins().await, ["needed", "not yet answered"]);
 
     let _sweeping = sweep(&swarm, 0..4);
     swarm.env().sleep(secs(200.0)).await;

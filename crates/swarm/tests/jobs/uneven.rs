@@ -39,6 +39,7 @@ const TIME_TO_PLAN: Duration = Duration::from_millis(400);
 const HICCUPS: [(u64, u32); 3] = [(5, 5), (25, 3), (100, 2)];
 /// The same for tasks of a quarter of a second, as the records of the whole farm have it.
 const HICCUPS_OF_SHORT_TASKS: [(u64, u32); 5] = [(3, 25), (10, 14), (30, 8), (100, 4), (300, 2)];
+const HICCUPS_OF_LONG_TASKS: [(u64, u32); 4] = [(3, 12), (12, 7), (40, 4), (200, 2)];
 const DOOMED_SHED: usize = 3;
 
 #[derive(Clone, Copy)]
@@ -342,6 +343,7 @@ impl Farm {
             link.join(&self.sites[shed]);
             let shared = self.shared.clone();
             link.stall_before(move |verb, key| {
+                let key = key.replace("hints/_swarm/board", "board");
                 let depth = if key.starts_with("jobs/") { 4 } else { 1 };
                 let kind = key.split('/').take(depth).last().unwrap().to_owned();
                 shared.requests.lock().entry(kind).or_default()[usize::from(verb == Verb::Put)] +=
@@ -528,6 +530,19 @@ async fn the_last_task_ends_soon_after_most_while_some_boards_are_slow_and_other
     assert!(farm.shared.deals.lock().last().unwrap().eased.len() < farm.nodes.len() / 5);
 }
 
+/// Six months, with the hiccups of the farm's records.
+#[tokio::test(start_paused = true)]
+async fn late_tasks_of_long_scans_are_made_up_for_as_soon() {
+    let mut farm = Farm::start().await;
+    farm.tiles.iter_mut().for_each(|tile| tile.time /= 2);
+    *farm.shared.hiccups.lock() = &HICCUPS_OF_LONG_TASKS;
+    farm.shared.are_relays_brief.store(true, Relaxed);
+    farm.slow_down();
+    farm.ask("the first long scans", 3, 2).await;
+    let later = farm.ask("long scans", 3, 7).await;
+    assert!(later.tail() < 3.0 && later.work < 1.2);
+}
+
 /// Most of the farm's scans are like these: of two months, with tasks that are short beside what may hold a board up.
 #[tokio::test(start_paused = true)]
 async fn late_tasks_of_short_scans_are_made_up_for_sooner_than_a_round_could() {
@@ -544,18 +559,21 @@ async fn late_tasks_of_short_scans_are_made_up_for_sooner_than_a_round_could() {
 
 #[tokio::test(start_paused = true)]
 async fn the_task_of_a_board_that_has_stuck_is_done_from_the_other_cards_without_a_round() {
-    let mut farm = Farm::start().await;
-    farm.tiles.retain(|tile| tile.holders.is_some() && tile.number % 3 == 0);
-    farm.ask("waking", 1, 1).await;
-    farm.slowness[DOOMED_SHED].store(100_000, Relaxed);
-    let stuck = farm.ask("one board has stuck", 1, 1).await;
-    assert!(!farm.shared.requests.lock().contains_key("rounds"));
-    assert!(stuck.tail() < 3.0 && stuck.tiles_fetched == 0);
+    for one_tile_in in [3, 1] {
+        let mut farm = Farm::start().await;
+        farm.tiles.retain(|tile| tile.holders.is_some() && tile.number % one_tile_in == 0);
+        farm.ask("waking", 1, 1).await;
+        farm.slowness[DOOMED_SHED].store(100_000, Relaxed);
+        let stuck = farm.ask("one board has stuck", 1, 1).await;
+        assert!(!farm.shared.requests.lock().contains_key("rounds"));
+        assert!(stuck.tail() < 3.0 && stuck.tiles_fetched == 0);
+        farm.nodes.iter().for_each(|(.., link)| link.cut());
+    }
 }
 
-/// Those two read it as a part, before any claim, so their deaths are not counted.
+/// That reads it as a part, without a claim, so its death is not counted.
 #[tokio::test(start_paused = true)]
-async fn a_poisonous_tile_kills_three_boards_besides_its_other_holder_and_one_relay() {
+async fn a_poisonous_tile_kills_three_boards_besides_its_other_holder() {
     let mut farm = Farm::start().await;
     farm.tiles.retain(|tile| tile.number % 3 == 0);
     farm.ask("waking", 1, 1).await;
@@ -565,7 +583,7 @@ async fn a_poisonous_tile_kills_three_boards_besides_its_other_holder_and_one_re
     let outcome = farm.store.env().timeout(secs(120.0), job.wait()).await;
     let (_, killed) = farm.shared.poison.lock().take().unwrap();
     assert_eq!(outcome, Some(Err(Failure::Lethal(3).into())));
-    assert!(killed.len() <= 5, "{killed:?}");
+    assert!(killed.len() <= 4, "{killed:?}");
 }
 
 #[tokio::test(start_paused = true)]
@@ -612,6 +630,19 @@ async fn a_scan_with_no_work_takes_few_round_trips() {
     farm.tiles.retain(|tile| tile.holders.is_some());
     farm.ask("no work, after a lull", 1, 1).await;
     assert!(farm.ask("no work", 1, 6).await.wait() < 2.5);
+}
+
+#[tokio::test(start_paused = true)]
+async fn boards_hear_of_a_scan_though_the_hint_of_the_board_is_out_of_date() {
+    let mut farm = Farm::start().await;
+    farm.shared.is_trivial.store(true, Relaxed);
+    farm.tiles.retain(|tile| tile.holders.is_some());
+    farm.ask("waking", 1, 1).await;
+    for (.., link) in &farm.nodes {
+        link.refuse(|verb, key| verb == Verb::Put && key == "hints/_swarm/board");
+    }
+    let scans = farm.ask("no work, and no hints", 1, 4).await;
+    assert!(scans.percentile(100, |it| it.last) < 2.5);
 }
 
 /// If the boards made way for every change, they would poll as seldom as when they sleep: every 2.5 s.

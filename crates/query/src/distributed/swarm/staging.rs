@@ -193,7 +193,8 @@ impl Call for RunLastStep {
         let (resources, staged) = (cx.resources(), Arc::clone(&*self.staged.get()?));
         let rows = |permit: &Permit| {
             let (staged, outputs) = (Arc::clone(&staged), Arc::clone(&self.outputs));
-            let (bucket, session) = (resources.bucket.giving_way(), resources.session(permit));
+            let (bucket, session) =
+                (resources.bucket.giving_way().soon(), resources.session(permit));
             let joins = if permit.class() == Class::Alone { Joins::Merged } else { Joins::Hashed };
             let schema = Arc::clone(&self.columns.0);
             async_stream::try_stream! {

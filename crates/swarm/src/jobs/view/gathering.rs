@@ -26,6 +26,10 @@ const LAST_FEW: usize = 16;
 /// Hundreds of nodes wait for the very last tasks of a wide stage, so those are polled this many times as often.
 const LAST_HASTE: u32 = 3;
 
+/// The client's node pauses for this part of its wait for each relay of a wide stage that has yet to end, within a limit.
+const AGE_PER_LOOK: u32 = 200;
+const SLOWEST_SWEEP: Duration = Duration::from_secs(2);
+
 /// Inputs are not polled for this long on behalf of a stage that is not expected to run.
 const UNEXPECTED_LEFT_FOR: Duration = Duration::from_millis(1_500);
 
@@ -145,7 +149,10 @@ impl View {
             let _only_poller = poller.lock().await;
             let is_group = self.job.relays_of_wide(stage).is_some_and(|(_, it)| it == input);
             if is_group && pace == Pace::Eager {
-                return self.poll_group(stage, range.clone()).await;
+                let pause = |looks, waited: Duration| {
+                    (TIMINGS.pause_per_look * looks).min(waited / TIMINGS.looks_per_age)
+                };
+                return self.poll_each(stage, range.clone(), &pause).await;
             }
             let manifest = self.manifest(stage).filter(|_| input == Input::Whole(stage));
             let Some(manifest) = manifest else {
@@ -282,14 +289,20 @@ impl View {
             && self.job.relays_of_wide(stage).is_none()
     }
 
-    /// Polls as the relay of a wide stage, which must know of each task. Until there is news of any it takes samples.
-    async fn poll_group<Never>(&self, stage: usize, group: Range<usize>) -> Never {
+    /// Polls each task of `group` by itself, so that no slow reply holds up the rest. Until there is news of any it takes samples.
+    /// `pause` goes by the number of looks that are needed, and the time waited.
+    async fn poll_each<Never>(
+        &self,
+        stage: usize,
+        group: Range<usize>,
+        pause: &(dyn Fn(u32, Duration) -> Duration + Sync),
+    ) -> Never {
         let (env, started) = (self.bucket.env(), self.bucket.env().now());
         let tasks = Vec::from_iter(group.clone().map(|index| TaskId { stage, index }));
         let pause = |looks: usize| {
             let waited = env.since(started);
-            let pause = (TIMINGS.pause_per_look * looks as u32).min(waited / TIMINGS.looks_per_age);
-            pause.max(Pace::Eager.pause(waited, 0) / LAST_HASTE).max(self.bucket.slow_poll())
+            let least = (Pace::Eager.pause(waited, 0) / LAST_HASTE).max(self.bucket.slow_poll());
+            pause(looks as u32, waited).max(least)
         };
         for sample in tasks.chunks(SAMPLE).cycle() {
             let sent = env.now();
@@ -321,6 +334,11 @@ impl View {
     /// Goes round the tasks that are not known to be done, for ever. All of them are needed, so
     /// while one is missing there is no hurry to learn about the rest, unless this node is to tell which are [late](crate::jobs::late).
     async fn poll<Never>(&self, stage: usize, range: Range<usize>, pace: Pace) -> Never {
+        if self.job.is_wide(stage) && self.judges(stage, pace) {
+            let pause =
+                |looks, waited: Duration| (waited / AGE_PER_LOOK * looks).min(SLOWEST_SWEEP);
+            return Box::pin(self.poll_each(stage, range, &pause)).await;
+        }
         let env = self.bucket.env();
         let (started, mut batch, mut next) = (env.now(), SAMPLE, range.start);
         loop {
@@ -343,14 +361,7 @@ impl View {
                 batch = SWEEP;
             } else {
                 batch = SAMPLE;
-                let mut pause = pace.pause(env.since(started), self.waiters(stage) * SAMPLE);
-                if self.job.is_wide(stage)
-                    && self.judges(stage, pace)
-                    && missing.len() <= LAST_FEW / 4
-                    && is_all
-                {
-                    pause /= LAST_HASTE;
-                }
+                let pause = pace.pause(env.since(started), self.waiters(stage) * SAMPLE);
                 env.sleep_until(sent + pause.max(self.bucket.slow_poll())).await;
             }
         }

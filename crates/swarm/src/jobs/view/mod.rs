@@ -331,6 +331,7 @@ impl Known {
     }
 
     fn standings(&self, job: &Job, stage: usize, range: &Range<usize>) -> Vec<Standing> {
+        let relay_owner = |task| job.placement.owner(job.relay_of(task)?);
         let standing = |task| {
             let Some(Cursor { state, .. }) = self.cursors.get(&task) else {
                 return Standing::WithOwner;
@@ -348,6 +349,12 @@ impl Known {
             match (first.map(|it| it.state), attempts.len()) {
                 (_, 0) | (Some(AttemptState::Running), 1) => Standing::WithOwner,
                 (Some(AttemptState::HandedBack), _) => Standing::Refused,
+                // Its relay needs no stand-bys for helping unasked.
+                (Some(AttemptState::Running), 2)
+                    if state.is_under_way() && relay_owner(task) == Some(attempts[1].name()) =>
+                {
+                    Standing::WithOwner
+                }
                 _ => Standing::Taken,
             }
         };
