@@ -17,7 +17,7 @@ use parking_lot::Mutex;
 
 use super::attempt::Means;
 use super::late::Action;
-use super::parts::PartMaker;
+use super::parts::{self, PartMaker};
 use super::rounds::{Deal, Dealt};
 use super::scene::{By, Scene, Seen, SeenRelay, Standing};
 use super::tally::Tally;
@@ -26,7 +26,7 @@ use super::task_permits::Need;
 use super::timings::TIMINGS;
 use super::view::Pace;
 use super::work::Work;
-use super::{Kind, Results, TaskId};
+use super::{Kind, Results, TaskId, unasked};
 use crate::{Node, NodeId};
 
 /// What the driver has heard of one relay.
@@ -114,7 +114,9 @@ impl Work {
                 watches.push(Watch { relay, group, tally: None, told, looked: None });
             }
         }
-        let is_helped = relays.is_some() && has_holders;
+        let is_helped = relays.is_some()
+            && unasked::applies(view, stage, width)
+            && parts::are_small(view, first);
         let mut on_trial = self.worker.worker_set.on_trial(&self.worker.member);
         on_trial.retain(|node| has_holders && !is_helped && !view.plan.is_eased(node.as_u64()));
         let (mut refusals, mut refused_between) = (0, None);

@@ -52,7 +52,12 @@ impl Timings {
         let is_late = late_at.is_some_and(|at| at <= now);
         let for_help = if scene.is_helped { self.for_the_unasked } else { Duration::ZERO };
         let is_past_help = late_at.is_some_and(|at| at + for_help <= now);
+        let lead =
+            if scene.relays.is_empty() || scene.is_helped { Duration::ZERO } else { self.lead };
         let slow = self.to_race(scene, is_past_help, now);
+        // Most of these will have ended when their holders look, so nothing else is done about them yet.
+        let doubtful =
+            self.to_race(scene, late_at.is_some_and(|at| at + for_help <= now + lead), now);
         let relays = scene.relays.iter().enumerate().filter(|it| !it.1.seen.standing.has_ended());
         let (silent, heard): (Vec<_>, Vec<_>) =
             relays.partition(|(_, relay)| self.is_silent(scene, relay, is_late, now));
@@ -83,7 +88,7 @@ impl Timings {
             let is_raced = seen.dealt_to().next().is_some();
             let to = match seen.standing {
                 _ if is_raced => substitute,
-                Standing::WithOwner if !slow.contains(&seen.owner) => None,
+                Standing::WithOwner if !doubtful.contains(&seen.owner) => None,
                 Standing::WithOwner | Standing::Refused => substitute.or(Some(reader)),
                 _ => None,
             };

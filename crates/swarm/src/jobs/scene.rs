@@ -89,7 +89,7 @@ pub(super) struct Scene<'a> {
     pub(super) tasks: Vec<Seen>,
     /// If the stage is [wide](super::job::Job::is_wide). Otherwise the driver reads its tasks, and their stand-bys need no summons.
     pub(super) relays: Vec<SeenRelay>,
-    /// Whether it is, and its tasks have parts. Its relays then get those [unasked](super::unasked).
+    /// Whether it is, and its tasks have few and small parts. Its relays then get them all [unasked](super::unasked).
     pub(super) is_helped: bool,
     pub(super) driver: NodeId,
     /// The nodes whose tasks in earlier stages were done by others, and those that are [on trial](super::worker_set).

@@ -5,7 +5,9 @@ use std::time::Duration;
 pub(super) struct Timings {
     /// Once this part of a stage has ended, the rest get this many times as long again.
     pub(super) marks: [(f64, f64); 2],
-    /// For so long a late task is left to those who help [unasked](super::unasked).
+    /// A task is dealt this long before it is late: word of it is that old, and its round has to get to its holders.
+    pub(super) lead: Duration,
+    /// But for so long a late task is left to those who help [unasked](super::unasked).
     pub(super) for_the_unasked: Duration,
     /// Their relay waits so much longer for a part than after a round: for an eased holder, and for any other.
     pub(super) head_starts: (Duration, Duration),
@@ -57,6 +59,7 @@ pub(super) struct Timings {
 
 pub(super) const TIMINGS: Timings = Timings {
     marks: [(0.75, 0.3), (0.5, 1.2)],
+    lead: Duration::from_secs(1),
     for_the_unasked: Duration::from_secs(2),
     head_starts: (Duration::from_millis(300), Duration::from_secs(1)),
     fewest_tasks_of_site: 12,

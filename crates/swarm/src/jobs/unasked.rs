@@ -1,10 +1,10 @@
-//! Making up for the late tasks of a wide stage, without waiting for a [round](super::rounds).
+//! Making up for the late tasks of a wide stage that have few parts, without waiting for a [round](super::rounds).
 //!
-//! Most tasks take a second or two, and so does a round to reach its last holder. But all that a holder needs to be told is
+//! Most such tasks take half a second, and a round takes two to reach its last holder. But all that a holder needs to be told is
 //! a time. So each relay says in its [tally](super::tally) when the tasks of its group will be late.
 //!
-//! - Each node reads a tally. At that time it looks once at each task of which it holds a [part](super::parts), and makes
-//!   the part if the task is still under way.
+//! - A node that has finished its own task reads one tally. At that time it looks once at each task of which it holds a
+//!   [part](super::parts), and makes the part if the task is still under way.
 //! - From that time the relay collects the parts of its late tasks. If all come, it claims the task in the same entry as
 //!   the output. A small one that does not come it makes itself, but claims the task first, since that may be poison.
 //!
@@ -18,55 +18,71 @@ use std::time::Duration;
 use apiary_bucket::Moment;
 use futures::future::join_all;
 
+use super::TaskId;
 use super::attempt::{Means, PendingHold};
 use super::parts::{self, PartMaker};
 use super::rounds::Deal;
 use super::scene::Standing;
 use super::tally::Tally;
+use super::task::Output;
 use super::timings::TIMINGS;
-use super::view::Pace;
+use super::view::{Pace, View};
 use super::work::Work;
-use super::{AttemptState, TaskId};
+
+/// Each part costs a look. With more to a task a round takes fewer requests, and its time is less beside the task's own.
+const MOST_PARTS_PER_TASK: usize = 5;
+const TASKS_SAMPLED: usize = 16;
+
+/// Whether holders help with the tasks of `stage`, which has so many. All nodes agree on that.
+pub(super) fn applies(view: &View, stage: usize, width: usize) -> bool {
+    let sample = (0..width).step_by(width.div_ceil(TASKS_SAMPLED).max(1));
+    let parts = sample.clone().map(|index| view.plan.parts(TaskId { stage, index }).len());
+    (1..=sample.count() * MOST_PARTS_PER_TASK).contains(&parts.sum())
+}
 
 impl Work {
     /// Makes this node's parts of the tasks of `stage` that turn out late.
     pub(super) async fn help_unasked(&self, stage: usize, maker: &PartMaker<'_>) {
-        let (view, job, env) = (&self.view, &self.view.job, self.env());
+        let (view, job) = (&self.view, &self.view.job);
         let Some((_, input)) = job.relays_of_wide(stage) else { return };
         let is_own = |task: &TaskId| job.placement.owner(*task) == Some(self.name);
         let own = Vec::from_iter(job.tasks(stage).filter(is_own));
-        if !view.plan.may_be_asked(self.name.as_u64()) {
+        // Without a task of its own, it would have to poll for the stage's inputs.
+        if !view.plan.may_be_asked(self.name.as_u64())
+            || own.is_empty() && !job.inputs[stage].is_empty()
+        {
             return;
         }
-        if !job.inputs[stage].is_empty() {
-            // Without a task of its own, it would have to poll for the stage's inputs.
-            let Some(&task) = own.first() else { return };
-            view.inputs(task, Pace::Eager).await;
+        let mut took = Duration::ZERO;
+        for &task in &own {
+            view.until(task, |state| state.ending.is_some()).await;
+            took += view.state(task).output().map_or(Duration::ZERO, Output::took);
         }
-        let (width, began) = (view.until_width(stage).await, env.now());
-        let own_have_ended =
-            || join_all(own.iter().map(|&it| view.until(it, |state| state.ending.is_some())));
-        env.timeout(TIMINGS.first_tally, own_have_ended()).await;
-        env.sleep_until(self.started + TIMINGS.least_age / 2).await;
+        let (width, began) = (view.until_width(stage).await, self.env().now().earlier_by(took));
+        if !applies(view, stage, width) {
+            return;
+        }
         let held = view.plan.tasks_with_parts_at(self.name.as_u64(), (stage, width)).into_iter();
         let held = held.map(|index| TaskId { stage, index }).filter(|it| !is_own(it));
         let mut held = Vec::from_iter(held);
+        let first_look = self.started + TIMINGS.least_age / 2;
+        self.env().sleep_until(first_look).await;
         for turn in 0.. {
             if held.is_empty() || self.worker.board.was_crowded(Duration::ZERO) {
                 return;
             }
             // Any relay may have died, so each is read in turn.
-            let sent = env.now();
-            let Some(relay) = job.relay_of(held[turn % held.len()]) else { return };
+            let (sent, task) = (self.env().now(), held[turn % held.len()]);
+            let Some(relay) = job.relay_of(task) else { return };
+            let group = input.range(relay.index, width);
             let mut pause = TIMINGS.tick.max((sent - began) / 3).max(view.bucket.slow_poll());
             if let Some(tally) = Tally::read(view, relay).await {
-                let standings = input.range(relay.index, width).zip(tally.standings(sent));
-                for (index, _) in standings.filter(|it| it.1.has_ended()) {
+                for (index, _) in group.zip(tally.standings(sent)).filter(|it| it.1.has_ended()) {
                     held.retain(|it| it.index != index);
                 }
                 match tally.late_in(view) {
                     Some(left) if left <= TIMINGS.tally_every.0 => {
-                        env.sleep(left).await;
+                        self.env().sleep(left).await;
                         break;
                     }
                     // Later news can only bring it forward.
@@ -74,21 +90,17 @@ impl Work {
                     None => {}
                 }
             }
-            // A node that is still at its own task is as likely to be in a long stage as to be late.
-            if own.iter().any(|&it| view.state(it).ending.is_none()) {
-                env.timeout(pause * 2, own_have_ended()).await;
-            }
-            env.sleep_until(sent + pause).await;
+            self.env().sleep_until(sent + pause).await;
         }
-        // One whose card has stalled would fetch its parts.
-        if own.iter().all(|&it| view.state(it).count(AttemptState::HandedBack) == 0) {
-            join_all(held.into_iter().map(|task| maker.help_if_under_way(task))).await;
-        }
+        join_all(held.into_iter().map(|task| maker.help_if_under_way(task))).await;
     }
 
     /// Finishes the late tasks of this `group` of `stage` out of their parts. Somebody else polls them.
     pub(super) async fn make_up_for_late(&self, stage: usize, group: Range<usize>) {
         let (view, env) = (&self.view, self.env());
+        if !applies(view, stage, view.until_width(stage).await) {
+            return;
+        }
         let awake = self.all_have_heard();
         loop {
             let standings = view.standings(stage, &group);
