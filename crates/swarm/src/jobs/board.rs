@@ -280,10 +280,11 @@ impl Board {
     async fn sleep_deeply(&self, started: Moment) {
         let env = self.env();
         let is_off_call = |roster: &Roster| roster.is_off_call(self.member.lease().node());
+        let seen = self.known.read(|known| known.next);
         let is_dormant = env.since(started) > dormancy::AWAKE_FOR
             && !is_off_call(&self.member.roster())
             && self.is_one_of_many_asleep()
-            && self.dormancy.holds(self.known.read(|known| known.next)).await == Ok(true);
+            && self.dormancy.holds(seen).await == Ok(true);
         let changed = async {
             loop {
                 let pause = match is_dormant {
@@ -308,6 +309,8 @@ impl Board {
             biased;
             () = self.member.until_roster(|roster| !is_off_call(roster)), if !is_dormant => {}
             () = self.known.until(|known| self.is_roused(known).then_some(())) => {}
+            // This node may be the one that wakes the others.
+            () = self.known.until(|known| (known.next != seen).then_some(())), if is_dormant => {}
             () = changed => {}
         }
     }
