@@ -10,6 +10,10 @@
 //! A task keeps its task permit to its end, which may be seconds away. So a job that has no task permit at all gets one
 //! more for a task of this node's own, and the [`Runner`](super::Runner) decides how they share the threads.
 //!
+//! A scan by hundreds of nodes waits for the last of them. If a newer one came in halfway, the nodes that were a little behind
+//! would be held up for the whole of its task. So on every node alike such tasks go oldest first, unless the newer is far smaller
+//! or the older has proved long. See `journal/oldest-scan-first.md`.
+//!
 //! In a crowd, equal time would have every job finish late together. So there only jobs within their head
 //! start get such a task permit. Of the usual ones all but one go to the oldest job, on every node alike.
 //!
@@ -31,6 +35,10 @@ use super::{Kind, TaskId};
 
 /// A job that needs no more of a node than this is served before any long one is served again.
 const HEAD_START: Duration = Duration::from_secs(1);
+/// For so long from its start a task of a wide scan goes before those of newer ones,
+const PRECEDENCE: Duration = Duration::from_millis(2_500);
+/// unless it has over this many times their bytes.
+const FAR_LARGER: u64 = 3;
 /// More jobs than this, waiting or seated at one node, are a crowd.
 pub(super) const CROWD: usize = 8;
 /// Each running task holds memory, whether or not it has a thread.
@@ -65,6 +73,8 @@ pub(super) struct Request {
     pub(super) is_relay: bool,
     /// Takes every task permit, so that if the node dies, no other task gets the blame.
     pub(super) alone: bool,
+    /// What it reads, if it is this node's own task of a wide scan.
+    pub(super) scan_bytes: Option<u64>,
 }
 
 pub(super) struct TaskPermits(Arc<Watched<Hall>>);
@@ -89,6 +99,8 @@ struct Seated {
 struct Hall {
     task_permits: usize,
     waiting: BTreeMap<CommitRequest, Request>,
+    /// Those of them that still give way to older scans.
+    deferring: BTreeSet<CommitRequest>,
     seated: BTreeMap<CommitRequest, Seated>,
     /// For each job that is waiting or seated, the time of its finished tasks, on top of where it
     /// came in. Task permits that it got for its age do not count.
@@ -111,10 +123,11 @@ pub(super) struct TaskPermit {
 
 impl TaskPermits {
     pub(super) fn new(task_permits: usize, bucket: Bucket) -> TaskPermits {
-        let (waiting, seated, used, forsaken) = Default::default();
+        let (waiting, deferring, seated, used, forsaken) = Default::default();
         let hall = Hall {
             task_permits: task_permits.max(1),
             waiting,
+            deferring,
             seated,
             used,
             forsaken,
@@ -136,15 +149,27 @@ impl TaskPermits {
     }
 
     pub(super) async fn take(&self, request: Request) -> TaskPermit {
-        let commit_request = self.0.change(|hall| {
+        let (commit_request, precedence) = self.0.change(|hall| {
             hall.last_commit_request += 1;
+            let precedence = hall.precedence_over(&request);
+            hall.deferring.extend(precedence.map(|_| hall.last_commit_request));
             hall.waiting.insert(hall.last_commit_request, request);
             hall.used.entry(request.job).or_insert(hall.level - HEAD_START);
             hall.fill();
-            hall.last_commit_request
+            (hall.last_commit_request, precedence)
         });
         let task_permit = TaskPermit { hall: self.0.clone(), commit_request };
-        self.0.until(|hall| hall.seated.contains_key(&commit_request).then_some(())).await;
+        let seated =
+            || self.0.until(|hall| hall.seated.contains_key(&commit_request).then_some(()));
+        if let Some(left) = precedence {
+            let env = self.0.read(|hall| hall.bucket.env().clone());
+            env.timeout(left, seated()).await;
+            self.0.change(|hall| {
+                hall.deferring.remove(&commit_request);
+                hall.fill();
+            });
+        }
+        seated().await;
         task_permit
     }
 }
@@ -162,6 +187,7 @@ impl TaskPermit {
     fn give_up(&self) {
         self.hall.change(|hall| {
             hall.waiting.remove(&self.commit_request);
+            hall.deferring.remove(&self.commit_request);
             if let Some(seated) = hall.seated.remove(&self.commit_request) {
                 hall.account_for(&seated);
             }
@@ -262,7 +288,26 @@ impl Hall {
         let mut present = self.waiting.values().chain(self.seated.values().map(|it| &it.request));
         let has_better = present.any(|request| self.is_wanted_query(request));
         let waiting = self.waiting.iter().map(|(number, request)| (*number, *request));
-        waiting.filter(move |(_, request)| !has_better || !self.forsaken.contains(&request.job))
+        waiting
+            .filter(move |(_, request)| !has_better || !self.forsaken.contains(&request.job))
+            .filter(|(number, it)| {
+                !self.deferring.contains(number) || self.precedence_over(it).is_none()
+            })
+    }
+
+    /// For how much longer the tasks of older scans may go before that of `request`, if any do.
+    fn precedence_over(&self, request: &Request) -> Option<Duration> {
+        let most_bytes = request.scan_bytes?.saturating_mul(FAR_LARGER);
+        let goes_first = |it: &Request| {
+            (it.submitted, it.job) < (request.submitted, request.job)
+                && it.scan_bytes.is_some_and(|bytes| bytes <= most_bytes)
+                && self.is_wanted_query(it)
+        };
+        let waiting = self.waiting.values().map(|it| (it, Duration::ZERO));
+        let seated =
+            self.seated.values().map(|it| (&it.request, self.bucket.env().since(it.since)));
+        let older = waiting.chain(seated).filter(|(it, _)| goes_first(it));
+        older.filter_map(|(_, stay)| PRECEDENCE.checked_sub(stay)).max()
     }
 
     fn is_crowded(&self) -> bool {

@@ -669,9 +669,21 @@ impl Work {
         let job_tasks = (0..job.stages()).map(|stage| job.placement.tasks(stage)).sum();
         let is_own = job.placement.owner(task) == Some(self.name);
         let is_relay = job.is_relay(task.stage);
+        let is_scan = is_own && job.relays_of_wide(task.stage).is_some();
+        let scan_bytes = is_scan.then(|| self.view.plan.cached_bytes(task)).filter(|&it| it > 0);
         let (job, submitted, kind) = (job.key(), job.submitted, job.kind);
-        let request =
-            Request { job, submitted, job_tasks, kind, task, need, is_own, is_relay, alone };
+        let request = Request {
+            job,
+            submitted,
+            job_tasks,
+            kind,
+            task,
+            need,
+            is_own,
+            is_relay,
+            alone,
+            scan_bytes,
+        };
         self.worker.task_permits.take(request).await
     }
 

@@ -515,6 +515,16 @@ async fn slow_boards_hold_up_only_the_first_scans_that_meet_them() {
     assert!(after.len() * 4 > before.len() * 3, "{before:?}, and after a power cut {after:?}");
 }
 
+/// With equal time they would all end together, as late as the last.
+#[tokio::test(start_paused = true)]
+async fn scans_that_come_together_are_served_oldest_first() {
+    let farm = Farm::start().await;
+    farm.ask("waking", 1, 1).await;
+    let (alone, three) = (farm.ask("alone", 1, 2).await, farm.ask("three at once", 3, 1).await);
+    let soonest = |it: &Outcome| it.percentile(1, |it| it.nine_tenths);
+    assert!(soonest(&three) < soonest(&alone) * 1.3 && three.work < 1.1);
+}
+
 /// For long enough that the slow boards are tried again.
 #[tokio::test(start_paused = true)]
 async fn the_last_task_ends_soon_after_most_while_some_boards_are_slow_and_others_have_hiccups() {
