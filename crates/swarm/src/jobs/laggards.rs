@@ -30,6 +30,9 @@ const BUSY_ONE_IN: u32 = 4;
 
 /// If more than one in so many of hundreds lag, it is the tasks that are uneven, as when few series have the rows.
 const UNEVEN_ONE_IN: usize = 5;
+/// Most of a relay's few may then be heavy, and pass for usual. So for that count the usual time is at most this many times
+/// that of the quickest quarter.
+const USUAL_PER_QUICK: f64 = 1.25;
 
 /// What is to be done about a node that has lagged.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -67,6 +70,7 @@ pub(super) fn of_job(view: &View, board: &Board) -> BTreeMap<NodeId, Option<Reme
         laggards.retain(|_, remedy| *remedy == Remedy::Rest);
         verdicts.clear();
     }
+    laggards.retain(|_, remedy| *remedy != Remedy::Watch);
     verdicts.extend(laggards.into_iter().map(|(node, remedy)| (node, Some(remedy))));
     verdicts
 }
@@ -84,6 +88,7 @@ pub(super) fn met_by(view: &View, task: TaskId) -> Laggards {
 
 /// The nodes most of whose own tasks in `range` were slow, or done by another. No node is rested for filling a cache,
 /// or its share would pass to another with an empty one, and so on for ever. The same goes for serving other queries.
+/// Those that are only to be watched count for nothing but [`UNEVEN_ONE_IN`].
 fn among(view: &View, stage: usize, range: Range<usize>) -> Laggards {
     let job = &view.job;
     let is_even = job.kind == Kind::Query && job.inputs[stage].is_empty();
@@ -102,7 +107,10 @@ fn among(view: &View, stage: usize, range: Range<usize>) -> Laggards {
     let mut cpu_ms = Vec::from_iter(done.iter().map(|(_, output, ..)| output.usage.cpu_ms));
     cpu_ms.sort_unstable();
     let usual_cpu_ms = cpu_ms.get(cpu_ms.len() / 2).map_or(1, |&it| it.max(1));
-    let slow_time = |cpu_ms: u64| match job.placement.nodes() > SMALLEST {
+    let mut times = Vec::from_iter(done.iter().map(|(_, output, ..)| output.took()));
+    times.sort_unstable();
+    let quick = times.get(times.len() / 4).map_or(usual, |it| it.mul_f64(USUAL_PER_QUICK));
+    let slow_time = |usual: Duration, cpu_ms: u64| match job.placement.nodes() > SMALLEST {
         true => {
             let work = (cpu_ms as f64 / usual_cpu_ms as f64).clamp(1.0, MOST_FOR_MORE_WORK);
             (usual.mul_f64(SLOW_AMONG_MANY.0) + SLOW_AMONG_MANY.1).mul_f64(work)
@@ -118,8 +126,14 @@ fn among(view: &View, stage: usize, range: Range<usize>) -> Laggards {
         let (lagged, remedy) = match own_attempt.map(|attempt| attempt.state) {
             Some(AttemptState::Running) if is_shared => (true, Remedy::Ease),
             Some(AttemptState::Won) if is_shared => {
-                let slow = slow_time(output.usage.cpu_ms);
-                (!output.waited_for_link() && output.took() > slow, Remedy::Ease)
+                let lags = |usual| {
+                    !output.waited_for_link()
+                        && output.took() > slow_time(usual, output.usage.cpu_ms)
+                };
+                match lags(usual) {
+                    true => (true, Remedy::Ease),
+                    false => (job.placement.nodes() > SMALLEST && lags(quick), Remedy::Watch),
+                }
             }
             _ if state.winner() == Some(owner) => {
                 let took = output.took() - output.for_others();
@@ -132,7 +146,7 @@ fn among(view: &View, stage: usize, range: Range<usize>) -> Laggards {
             // The client's node does cheap tasks for others that are merely asleep.
             None => (state.first_claimed_after() > Some(job.waking() + MARGIN), Remedy::Rest),
         };
-        let (balance, worst) = balances.entry(owner).or_insert((0, Remedy::Ease));
+        let (balance, worst) = balances.entry(owner).or_insert((0, Remedy::Watch));
         *balance += if lagged { 1 } else { -1 };
         *worst = if lagged { remedy.max(*worst) } else { *worst };
     }
