@@ -76,7 +76,7 @@ Many figures were taken on a busy machine, and say so. See [where the time goes 
 - [Four small nodes against one large one: windows by time, cold scans, the slow node, spellings](four-nodes-and-one.md)
 
 **The swarm**
-- [No scan waits for a board that is known to be slow](no-scan-waits-for-a-known-slow-board.md), and [holders help unasked](helping-unasked.md)
+- [No scan waits for a board that is known to be slow](no-scan-waits-for-a-known-slow-board.md), [holders help unasked](helping-unasked.md), and [the oldest scan goes first](oldest-scan-first.md)
 - [Cutting plans into stages](cutting-plans-into-stages.md)
 - [Passing rows through the bucket](the-exchange.md)
 - [Proving that every row is counted once](proving-exactly-once.md)
