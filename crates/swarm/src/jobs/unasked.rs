@@ -1,15 +1,15 @@
 //! Making up for the late tasks of a wide stage that have few parts, without waiting for a [round](super::rounds).
 //!
-//! Most tasks take half a second, and a round takes two to reach its last holder. But all that a holder needs to be told is
+//! Most such tasks take half a second, and a round takes two to reach its last holder. But all that a holder needs to be told is
 //! a time. So each relay says in its [tally](super::tally) when the tasks of its group will be late.
 //!
 //! - A node that has finished its own task reads one tally. At that time it looks once at each task of which it holds a
-//!   [part](super::parts), and makes the part if nothing is in the task's chain.
-//! - From that time the relay collects the parts of its late tasks, and fetches small ones that do not come. It claims a task
-//!   only once it has them all, in the same entry as the output.
+//!   [part](super::parts), and makes the part if the task is still under way.
+//! - From that time the relay collects the parts of its late tasks. If all come, it claims the task in the same entry as
+//!   the output. A small one that does not come it makes itself, but claims the task first, since that may be poison.
 //!
-//! Nothing is on record until then, so a task that ends by itself after all has cost only the parts. Whatever this misses
-//! is still late a little later, and is dealt.
+//! So a task that ends by itself after all has mostly cost only the parts. Whatever this misses is still late a little
+//! later, and is dealt.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -44,7 +44,7 @@ impl Work {
     /// Makes this node's parts of the tasks of `stage` that turn out late.
     pub(super) async fn help_unasked(&self, stage: usize, maker: &PartMaker<'_>) {
         let (view, job) = (&self.view, &self.view.job);
-        let Some((relays, input)) = job.relays_of_wide(stage) else { return };
+        let Some((_, input)) = job.relays_of_wide(stage) else { return };
         let is_own = |task: &TaskId| job.placement.owner(*task) == Some(self.name);
         let own = Vec::from_iter(job.tasks(stage).filter(is_own));
         // Without a task of its own, it would have to poll for the stage's inputs.
@@ -73,8 +73,8 @@ impl Work {
             }
             // Any relay may have died, so each is read in turn.
             let (sent, task) = (self.env().now(), held[turn % held.len()]);
-            let mut groups = job.tasks(relays).map(|it| (it, input.range(it.index, width)));
-            let Some((relay, group)) = groups.find(|it| it.1.contains(&task.index)) else { return };
+            let Some(relay) = job.relay_of(task) else { return };
+            let group = input.range(relay.index, width);
             let mut pause = TIMINGS.tick.max((sent - began) / 3).max(view.bucket.slow_poll());
             if let Some(tally) = Tally::read(view, relay).await {
                 for (index, _) in group.zip(tally.standings(sent)).filter(|it| it.1.has_ended()) {
@@ -92,12 +92,12 @@ impl Work {
             }
             self.env().sleep_until(sent + pause).await;
         }
-        join_all(held.into_iter().map(|task| maker.help_if_untouched(task))).await;
+        join_all(held.into_iter().map(|task| maker.help_if_under_way(task))).await;
     }
 
     /// Finishes the late tasks of this `group` of `stage` out of their parts. Somebody else polls them.
     pub(super) async fn make_up_for_late(&self, stage: usize, group: Range<usize>) {
-        let (view, job, env) = (&self.view, &self.view.job, self.env());
+        let (view, env) = (&self.view, self.env());
         if !applies(view, stage, view.until_width(stage).await) {
             return;
         }
@@ -116,23 +116,7 @@ impl Work {
         }
         let standings = group.clone().zip(view.standings(stage, &group));
         let late = standings.filter(|it| it.1 == Standing::WithOwner);
-        let make_up = |(index, _)| async move {
-            let task = TaskId { stage, index };
-            let (holders, turn) = (view.plan.parts(task), self.turn_at(task));
-            if holders.iter().all(Option::is_none) || job.placement.owner(task) == Some(self.name) {
-                return;
-            }
-            let Ok(_turn) = turn.try_lock() else { return };
-            // Small parts all come in the end, so a round that deals the task to this node has nothing to add.
-            let is_taken_up = |to| to != self.name || !parts::are_small(view, task);
-            tokio::select! {
-                biased;
-                () = view.until(task, |state| state.ending.is_some()) => {}
-                _ = view.rounds.until(|it| it.task == task && it.to.is_some_and(is_taken_up)) => {}
-                _ = self.make_up_for(task, holders) => {}
-            }
-        };
-        join_all(late.map(make_up)).await;
+        join_all(late.map(|(index, _)| self.make_up_for(TaskId { stage, index }))).await;
     }
 
     /// Held while this node collects the parts of `task`, asked or not.
@@ -140,18 +124,32 @@ impl Work {
         self.turns_at_tasks.lock().entry(task).or_default().clone()
     }
 
-    async fn make_up_for(&self, task: TaskId, holders: Vec<Option<u64>>) -> Option<()> {
-        let view = &self.view;
+    async fn make_up_for(&self, task: TaskId) -> Option<()> {
+        let (view, owner) = (&self.view, self.view.job.placement.owner(task));
+        let (holders, turn) = (view.plan.parts(task), self.turn_at(task));
+        if holders.iter().all(Option::is_none) || owner == Some(self.name) {
+            return None;
+        }
+        let _turn = turn.try_lock().ok()?;
         let stake = PendingHold::new(&self.worker, view, task, true);
         let inputs = view.inputs(task, Pace::Eager).await?;
-        let deal =
-            Deal { holders, ..Deal::summons(task, Duration::ZERO, view.usual_time(task.stage)) };
-        let results = parts::collect_unasked(view, &inputs, &deal).await.ok()?;
+        let summons = Deal::summons(task, Duration::ZERO, view.usual_time(task.stage));
+        let deal = Deal { holders, unasked_since: Some(self.env().now()), ..summons };
+        // Small parts all come in the end, so a round that deals the task to this node has nothing to add.
+        let is_taken_up = |to| to != self.name || !parts::are_small(view, task);
+        let results = tokio::select! {
+            biased;
+            () = view.until(task, |state| state.ending.is_some()) => return None,
+            _ = view.rounds.until(|it| it.task == task && it.to.is_some_and(is_taken_up)) => return None,
+            results = parts::await_unasked(view, &deal) => results,
+        };
         // Anything else that has happened to it is for the rounds.
         let state = view.state(task);
-        let owner = view.job.placement.owner(task);
         if state.attempts.len() == 1 && state.running_names().next() == owner {
-            self.attempt(task, 1, inputs, Means::Results(results), stake).await;
+            match results {
+                Some(all) => self.attempt(task, 1, inputs, Means::Results(all), stake).await,
+                None => self.attempt_now(task, 1, inputs, Means::Parts(deal.into())).await,
+            }
         }
         Some(())
     }

@@ -342,6 +342,7 @@ impl Farm {
             link.join(&self.sites[shed]);
             let shared = self.shared.clone();
             link.stall_before(move |verb, key| {
+                let key = key.replace("hints/_swarm/board", "board");
                 let depth = if key.starts_with("jobs/") { 4 } else { 1 };
                 let kind = key.split('/').take(depth).last().unwrap().to_owned();
                 shared.requests.lock().entry(kind).or_default()[usize::from(verb == Verb::Put)] +=
@@ -514,6 +515,16 @@ async fn slow_boards_hold_up_only_the_first_scans_that_meet_them() {
     assert!(after.len() * 4 > before.len() * 3, "{before:?}, and after a power cut {after:?}");
 }
 
+/// With equal time they would all end together, as late as the last.
+#[tokio::test(start_paused = true)]
+async fn scans_that_come_together_are_served_oldest_first() {
+    let farm = Farm::start().await;
+    farm.ask("waking", 1, 1).await;
+    let (alone, three) = (farm.ask("alone", 1, 2).await, farm.ask("three at once", 3, 1).await);
+    let soonest = |it: &Outcome| it.percentile(1, |it| it.nine_tenths);
+    assert!(soonest(&three) < soonest(&alone) * 1.3 && three.work < 1.1);
+}
+
 /// For long enough that the slow boards are tried again.
 #[tokio::test(start_paused = true)]
 async fn the_last_task_ends_soon_after_most_while_some_boards_are_slow_and_others_have_hiccups() {
@@ -553,9 +564,9 @@ async fn the_task_of_a_board_that_has_stuck_is_done_from_the_other_cards_without
     assert!(stuck.tail() < 3.0 && stuck.tiles_fetched == 0);
 }
 
-/// Those two read it as a part, before any claim, so their deaths are not counted.
+/// That reads it as a part, without a claim, so its death is not counted.
 #[tokio::test(start_paused = true)]
-async fn a_poisonous_tile_kills_three_boards_besides_its_other_holder_and_one_relay() {
+async fn a_poisonous_tile_kills_three_boards_besides_its_other_holder() {
     let mut farm = Farm::start().await;
     farm.tiles.retain(|tile| tile.number % 3 == 0);
     farm.ask("waking", 1, 1).await;
@@ -565,7 +576,7 @@ async fn a_poisonous_tile_kills_three_boards_besides_its_other_holder_and_one_re
     let outcome = farm.store.env().timeout(secs(120.0), job.wait()).await;
     let (_, killed) = farm.shared.poison.lock().take().unwrap();
     assert_eq!(outcome, Some(Err(Failure::Lethal(3).into())));
-    assert!(killed.len() <= 5, "{killed:?}");
+    assert!(killed.len() <= 4, "{killed:?}");
 }
 
 #[tokio::test(start_paused = true)]
@@ -612,6 +623,19 @@ async fn a_scan_with_no_work_takes_few_round_trips() {
     farm.tiles.retain(|tile| tile.holders.is_some());
     farm.ask("no work, after a lull", 1, 1).await;
     assert!(farm.ask("no work", 1, 6).await.wait() < 2.5);
+}
+
+#[tokio::test(start_paused = true)]
+async fn boards_hear_of_a_scan_though_the_hint_of_the_board_is_out_of_date() {
+    let mut farm = Farm::start().await;
+    farm.shared.is_trivial.store(true, Relaxed);
+    farm.tiles.retain(|tile| tile.holders.is_some());
+    farm.ask("waking", 1, 1).await;
+    for (.., link) in &farm.nodes {
+        link.refuse(|verb, key| verb == Verb::Put && key == "hints/_swarm/board");
+    }
+    let scans = farm.ask("no work, and no hints", 1, 4).await;
+    assert!(scans.percentile(100, |it| it.last) < 2.5);
 }
 
 /// If the boards made way for every change, they would poll as seldom as when they sleep: every 2.5 s.
