@@ -68,6 +68,8 @@ pub struct Bucket {
     pub(crate) precedence: Precedence,
     pub(crate) traffic: Traffic,
     pub(crate) trust: Trust,
+    /// Whether its reads are [of large hints](Bucket::for_large_hints).
+    pub(crate) is_for_large_hints: bool,
 }
 
 /// How transfers share the site's link.
@@ -189,6 +191,7 @@ impl Bucket {
             precedence: Precedence::RightOfWay,
             traffic: Traffic::Ordinary,
             trust: Trust::OneReply,
+            is_for_large_hints: false,
         }
     }
 
@@ -269,6 +272,14 @@ impl Bucket {
     #[must_use]
     pub fn unhurried(&self) -> Bucket {
         Bucket { traffic: Traffic::Unhurried, ..self.clone() }
+    }
+
+    /// The same bucket, for an object of some dozens of kilobytes that every query reads in its first round. A new connection
+    /// would take three round trips for that. So those that have carried it are kept for it, and of its copies the first to
+    /// end wins, and not the first to begin.
+    #[must_use]
+    pub fn for_large_hints(&self) -> Bucket {
+        Bucket { is_for_large_hints: true, ..self.clone() }
     }
 
     /// The same bucket, for whoever gives up what it finds damaged. Each object is read until two

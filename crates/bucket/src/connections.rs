@@ -7,7 +7,8 @@
 //! - Connections are [opened ahead](Pool::open_ahead) when a query arrives, while its first round is under way.
 //! - A request that finds none idle opens one, and takes whichever is ready first.
 //! - An early copy only takes one that nothing else wants, and a read that has a round to spare waits for a new one.
-//! - A large read gets one that has carried as much before, and a small read leaves those alone.
+//! - A large read gets one that has carried as much before, and a small read leaves those alone. Most whole objects are of
+//!   unknown size, so those that have carried a [large hint](crate::Bucket::for_large_hints) are the last that others take.
 //! - If a thousand nodes each kept what their last burst opened, the store would run out of descriptors. So a node keeps
 //!   only [its share](Pool::keep), which are the widest, unless it has just had a query.
 //!
@@ -61,6 +62,7 @@ pub(crate) trait Dial: Debug + Send + Sync + 'static {
 pub(crate) struct Need {
     /// The size of its reply, if that is known.
     pub(crate) reply_bytes: Option<u64>,
+    pub(crate) is_large_hint: bool,
     pub(crate) choice: Choice,
 }
 
@@ -140,6 +142,7 @@ struct Connection {
     socket: Box<dyn Socket>,
     /// It brings a reply of this size in one round trip, as far as this end can tell.
     window_bytes: u64,
+    has_carried_large_hint: bool,
     idle_since: Moment,
 }
 
@@ -211,6 +214,12 @@ impl Pool {
 
     /// Waits for a connection.
     pub(crate) async fn take(self: &Arc<Self>, need: Need) -> Result<Line> {
+        let mut line = self.take_any(need).await?;
+        line.connection.iter_mut().for_each(|it| it.has_carried_large_hint |= need.is_large_hint);
+        Ok(line)
+    }
+
+    async fn take_any(self: &Arc<Self>, need: Need) -> Result<Line> {
         let turn = {
             let state = &mut *self.state.lock();
             state.waiting.retain(|it| !it.is_closed());
@@ -222,7 +231,7 @@ impl Pool {
             let idle = match need.choice {
                 Choice::InTurn if let Some(due) = self.take_in_turn(state) => Some(due),
                 Choice::NotTheLast if can_wait => None,
-                _ => state.take_idle(need.reply_bytes),
+                _ => state.take_idle(need),
             };
             if let Some(connection) = idle {
                 return Ok(self.lend(state, connection));
@@ -275,8 +284,13 @@ impl Pool {
                 Ok(socket) => {
                     let most = state.handshake.map_or(Duration::MAX, |it| it + it / 8);
                     state.handshake = Some(most.min(now - began));
-                    let window_bytes = FIRST_WINDOW_BYTES;
-                    pool.offer(state, Connection { socket, window_bytes, idle_since: now });
+                    let connection = Connection {
+                        socket,
+                        window_bytes: FIRST_WINDOW_BYTES,
+                        has_carried_large_hint: false,
+                        idle_since: now,
+                    };
+                    pool.offer(state, connection);
                 }
                 Err(error) => {
                     state.waiting.retain(|it| !it.is_closed());
@@ -326,10 +340,14 @@ impl Pool {
 
 impl State {
     /// The narrowest that is wide enough, or else the widest. Among equals it is the last used, so that the others expire.
-    fn take_idle(&mut self, reply_bytes: Option<u64>) -> Option<Connection> {
-        let wanted_bytes = reply_bytes.unwrap_or(u64::MAX);
-        let (best, _) = self.idle.iter().enumerate().max_by_key(|(_, it)| {
-            (it.window_bytes.min(wanted_bytes), Reverse(it.window_bytes), it.idle_since)
+    fn take_idle(&mut self, need: Need) -> Option<Connection> {
+        let wanted_bytes = need.reply_bytes.unwrap_or(u64::MAX);
+        let is_free = |it: &Connection| need.is_large_hint || !it.has_carried_large_hint;
+        let may_take = |it: &Connection| is_free(it) || need.choice != Choice::OnlyIfSpare;
+        let idle = self.idle.iter().enumerate().filter(|(_, it)| may_take(it));
+        let (best, _) = idle.max_by_key(|(_, it)| {
+            let fit = (it.window_bytes.min(wanted_bytes), Reverse(it.window_bytes));
+            (is_free(it), fit, it.idle_since)
         })?;
         Some(self.idle.swap_remove(best))
     }

@@ -68,7 +68,7 @@ pub(crate) enum Haste {
     Early,
     /// The first copy goes after the median time.
     Mild,
-    /// A listing costs twelve reads, and gets one copy.
+    /// A listing costs twelve reads, and is copied later. A query's rows wait for one.
     Listing,
 }
 
@@ -101,7 +101,7 @@ impl Haste {
             Haste::Doubled => &[0.04, 0.8, 0.8],
             Haste::Early => &[0.6, 0.8, 0.8],
             Haste::Mild => &[1.0, 1.0],
-            Haste::Listing => &[1.25],
+            Haste::Listing => &[1.25, 0.8],
         }
     }
 }

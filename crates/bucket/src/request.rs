@@ -31,13 +31,15 @@ const LONGEST_WAIT_FOR_ROOM: Duration = Duration::from_millis(500);
 const LOOK_FOR_ROOM_EVERY: Duration = Duration::from_millis(20);
 /// A new connection brings a reply of this size in two round trips.
 pub(crate) const SMALL_REPLY_BYTES: u64 = 3 * FIRST_WINDOW_BYTES;
+/// A [large hint](Bucket::for_large_hints) with more than this is read like any other object.
+pub(crate) const LARGE_HINT_BYTES: u64 = 15 * FIRST_WINDOW_BYTES;
 /// A copy that has lost keeps its connection, if its answer is small and comes within this time.
 const LOSERS_END_WITHIN: Duration = Duration::from_secs(1);
 
 /// What the store answers to one kind of request.
 pub(crate) trait Reply: Sized + Send + 'static {
-    /// Whether reading a second one costs less than a new connection does.
-    fn is_small(&self, _asked_bytes: usize) -> bool {
+    /// Whether it has at most `small_bytes`, and so reading a second one costs less than a new connection does.
+    fn is_small(&self, _asked_bytes: usize, _small_bytes: u64) -> bool {
         false
     }
 
@@ -52,9 +54,9 @@ impl Reply for Page {}
 impl Reply for Written {}
 
 impl Reply for Option<Download> {
-    fn is_small(&self, asked_bytes: usize) -> bool {
+    fn is_small(&self, asked_bytes: usize, small_bytes: u64) -> bool {
         let most_bytes = if asked_bytes == 0 { u64::MAX } else { asked_bytes as u64 };
-        self.as_ref().is_none_or(|it| it.size_bytes.min(most_bytes) <= SMALL_REPLY_BYTES)
+        self.as_ref().is_none_or(|it| it.size_bytes.min(most_bytes) <= small_bytes)
     }
 
     async fn drain(self) {
@@ -95,7 +97,12 @@ impl Shared {
     }
 
     /// Waits for the connection that an attempt is to go on.
-    async fn connect(&self, verb: Verb, body_bytes: usize, choice: Choice) -> Result<Option<Line>> {
+    async fn connect(
+        &self,
+        (verb, body_bytes): (Verb, usize),
+        is_large_hint: bool,
+        choice: Choice,
+    ) -> Result<Option<Line>> {
         // `object_store` lets nothing be passed along with a deletion, which finds its own.
         let pool = self.backend.connections().filter(|_| verb != Verb::Delete);
         let Some(pool) = pool else { return Ok(None) };
@@ -105,7 +112,7 @@ impl Shared {
             Verb::Put | Verb::Delete => Some(0),
         };
         let choice = self.costly_connections().map_or(Choice::Best, |_| choice);
-        let line = pool.take(Need { reply_bytes, choice }).await;
+        let line = pool.take(Need { reply_bytes, is_large_hint, choice }).await;
         line.map(Some).inspect_err(|_| self.backpressure.note_attempt(true))
     }
 
@@ -250,7 +257,7 @@ impl Bucket {
                 Traffic::Soon => Choice::NotTheLast,
                 _ => Choice::Best,
             };
-            shared.connect(verb, body_bytes, choice)
+            shared.connect((verb, body_bytes), self.is_for_large_hints, choice)
         };
         // If the polls and heartbeats of a thousand nodes all went at once, they would pass the store's limits.
         let resumed_by = self.is_urgent().then_some(backpressure);
@@ -276,7 +283,11 @@ impl Bucket {
         if let Some(took) = took.filter(|_| haste.is_none_or(|(it, _)| !it.copies_at_once())) {
             shared.note_answer(verb, body_bytes, took, self.flow().is_some());
         }
-        if !losers.is_empty() && value.is_small(body_bytes) && shared.costly_connections().is_some()
+        let small_bytes =
+            if self.is_for_large_hints { LARGE_HINT_BYTES } else { SMALL_REPLY_BYTES };
+        if !losers.is_empty()
+            && value.is_small(body_bytes, small_bytes)
+            && shared.costly_connections().is_some()
         {
             let env = env.clone();
             let drain = losers.filter_map(|it| std::future::ready(it.ok())).for_each(T::drain);

@@ -12,7 +12,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use crate::backend::{Condition, Download, Written, clamp};
 use crate::bucket::{IfBusy, Precedence, Shared, Traffic};
 use crate::pacing::{Flow, Piece, Progress, Upload};
-use crate::request::SMALL_REPLY_BYTES;
+use crate::request::{LARGE_HINT_BYTES, SMALL_REPLY_BYTES};
 use crate::{Bucket, Error, Object, Result, Verb};
 
 /// How long the body of an answer may stand still before it is asked for again.
@@ -230,12 +230,23 @@ impl Bucket {
             .flow()
             .is_none()
             .then(|| Awaited::new(&self.shared.awaited_bytes, Awaited::size_of(asked_bytes)));
+        let is_raced_to_its_end =
+            self.is_for_large_hints && self.shared.costly_connections().is_some();
         let mut rounds_left = ROUNDS;
         loop {
             let (key, asked) = (key.clone(), range.clone());
             let start = self.request(Verb::Get, asked_bytes, None, move |shared, line| {
                 let (key, asked) = (key.clone(), asked.clone());
-                async move { shared.backend.get(&key, asked, line).await }
+                async move {
+                    let mut reply = shared.backend.get(&key, asked, line).await?;
+                    if let Some(Download { size_bytes: ..=LARGE_HINT_BYTES, body, .. }) =
+                        reply.as_mut().filter(|_| is_raced_to_its_end)
+                    {
+                        let chunks: Vec<_> = body.try_collect().await?;
+                        *body = stream::iter(chunks).map(Ok).boxed();
+                    }
+                    Ok(reply)
+                }
             });
             let Some(download) = start.await? else { return Ok(None) };
             rounds_left -= 1;

@@ -68,7 +68,7 @@ impl Board {
 
     async fn at(store: SimStore, site: &Site) -> Board {
         let (node, worker) = (store.connect(), store.connect());
-        for kilobytes in [1, 5, 25, 1_000] {
+        for kilobytes in [1, 5, 25, 70, 1_000] {
             let noise = (0..kilobytes * 1_000).map(|_| store.env().random_u64() as u8);
             node.0.put(&kilobytes.to_string(), Bytes::from_iter(noise)).await.unwrap();
         }
@@ -231,6 +231,33 @@ async fn polls_keep_enough_connections_open_for_a_first_round_and_witnesses_leav
     };
     let ((), took) = join(read(&node.soon(), &[Whole(12, 1)]), first_round).await;
     assert!(took < time * 5 / 4, "{took:?}");
+}
+
+/// The farm's manifest list has about 70 kB, and is asked for just after the slot of the question's id.
+#[tokio::test(start_paused = true)]
+async fn a_first_round_with_a_large_hint_takes_little_longer_on_real_connections() {
+    let cost = async |profile, are_hints_told: bool| {
+        let (board, mut waits) = (Board::on(profile).await, Vec::new());
+        let (env, node) = (board.store.env(), board.node.0.urgent());
+        let of_hint = if are_hints_told { node.for_large_hints() } else { node.clone() };
+        board.poll_for(IDLE * 4).await;
+        for _ in 0..ASKINGS {
+            board.poll_for(IDLE * 2).await;
+            let began = env.now();
+            node.expect_reads();
+            let ((), hint) = join(read(&node, &[Whole(2, 1)]), of_hint.get("70")).await;
+            assert_eq!(hint.unwrap().unwrap().bytes.len(), 70_000);
+            waits.push(env.since(began).as_millis());
+            read(&node, &[Whole(13, 1)]).await;
+        }
+        waits.sort_unstable();
+        [50, 90].map(|it| waits[ASKINGS * it / 100])
+    };
+    let free = cost(Profile::rural(), true).await;
+    let (real, untold) =
+        (cost(Profile::rural_tls(), true).await, cost(Profile::rural_tls(), false).await);
+    println!("{free:?} when connections are free, {real:?}, and {untold:?} as any other object");
+    assert!(real[0] < free[0] + 50 && real[0] + 50 < untold[0]);
 }
 
 #[tokio::test(start_paused = true)]

@@ -69,7 +69,8 @@ impl State {
 impl Ledger {
     pub(super) async fn read_list(&self) -> Result<Option<ManifestList>> {
         let key = self.table.manifest_list_key();
-        let Some(object) = self.bucket_for(Care::Thorough).get(&key).await? else {
+        let Some(object) = self.bucket_for(Care::Thorough).for_large_hints().get(&key).await?
+        else {
             return Ok(None);
         };
         let decode = move || {
