@@ -292,11 +292,13 @@ impl<'a> Coverer<'a> {
             Unit::Pack(pack, _) if !offer.times.touches(&pack.span) => {}
             Unit::Pack(pack, _) => {
                 let members = &self.units.members(unit);
-                let rung = rungs(chooser, pack).unwrap_or_default().into_iter().find_map(|rung| {
+                let mut rungs = rungs(chooser, pack).unwrap_or_default().into_iter();
+                let coarsest = rungs.find_map(|rung| {
                     let rest = self.ragged(pack, rung.0, offer)?;
                     self.suits(pack, rung.0, members, offer, &rest).then_some((rung, rest))
                 });
-                let rung = rung.filter(|_| self.units.holds(unit));
+                let coarsest = coarsest.filter(|_| self.units.holds(unit));
+                let rung = coarsest.map(|it| self.sparing_objects(pack, it, rungs, offer));
                 if let Some((rung, rest)) = &rung {
                     self.read_cells(unit, pack, rung, offer, rest);
                 }
@@ -402,6 +404,34 @@ impl<'a> Coverer<'a> {
         let useful = Stretches::from_iter(spans).shared_with(&taken).micros() as f64;
         let in_vain = 1.0 - useful / pack.span.end.abs_diff(pack.span.start) as f64;
         self.cells_fetched(pack, rollup) * in_vain <= spared * CELLS_PER_OBJECT
+    }
+
+    /// `coarse` with what it leaves of `offer`, or one of the `finer` rungs of `pack` that leaves less for few more cells.
+    /// Each step down to a ragged end would otherwise be an object of its own, with a tail and some pages.
+    ///
+    /// This does not look at the pack's members, of which a task knows other ones.
+    fn sparing_objects(
+        &self,
+        pack: &Summarised,
+        coarse: (Rung, Offer),
+        finer: impl Iterator<Item = Rung>,
+        offer: &Offer,
+    ) -> (Rung, Offer) {
+        let left = |rest: &Offer| rest.times.within(&pack.span).within(&self.asked).micros();
+        let most_cells = self.cells_fetched(pack, coarse.0.0) + CELLS_PER_OBJECT;
+        let mut best = coarse;
+        for (rollup, form) in finer {
+            if left(&best.1) > 0
+                && form == best.0.1
+                && matches!(form, Form::Rollup { .. })
+                && self.cells_fetched(pack, rollup) <= most_cells
+                && let Some(rest) = self.ragged(pack, rollup, offer)
+                && left(&rest) < left(&best.1)
+            {
+                best = ((rollup, form), rest);
+            }
+        }
+        best
     }
 
     /// A guess at how many cells of `rollup` are in the pages of the series that the query names.

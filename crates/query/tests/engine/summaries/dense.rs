@@ -139,6 +139,22 @@ async fn who_was_heard_from_in_each_minute_comes_from_counts() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_ragged_end_of_few_cells_is_read_from_one_rollup_and_not_from_one_of_each_granularity() {
+    let node = farm().await;
+    for (range, granularity) in [
+        ("ts >= '2026-10-24T01:22:31' AND ts < '2026-10-24T03:37:31'", "1m"),
+        ("ts >= '2026-10-24T01:00:00' AND ts < '2026-10-24T03:00:00'", "1h"),
+    ] {
+        let sql = format!("SELECT field, avg(moisture) FROM readings WHERE {range} GROUP BY 1");
+        let plan = check_request(&node, Request { sql, ..Request::default() }).await;
+        let rollups = Vec::from_iter(plan.lines().filter(|it| it.contains("rollup by")));
+        let is_expected =
+            |it: &str| it.contains(&format!("by {granularity} ")) && it.contains("packed");
+        assert!(matches!(rollups[..], [only] if is_expected(only)), "{plan}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn fine_buckets_come_from_packs_whatever_becomes_of_the_rows() {
     let questions = [
         "date_trunc('minute', ts), sensor, count(*) FROM readings",
