@@ -2,12 +2,14 @@
 
 use std::sync::Arc;
 
+use apiary_bucket::Bucket;
 use apiary_dialect::limits::{fitted_to_wide_rows, take_batches_that_fit, weighing_wide_rows};
 use apiary_dialect::time_zone::{Meaning, TimeZone, with_zones};
 use apiary_exec::error::Result;
 use apiary_exec::runtime::batches::{conform, without_views};
 use apiary_exec::runtime::rewrites::{Rewrite, Rewrites};
 use apiary_exec::runtime::{Class, Permit, Rows, Runner, hold_back_answer};
+use apiary_exec::scan::Lead;
 use apiary_exec::tree::Walk;
 use apiary_planner::catalog::fetch_manifests_for;
 use apiary_planner::optimizer::batch_size::{MAX_REPEATED_BYTES, take_small_batches};
@@ -191,7 +193,7 @@ impl Query {
                 None => state.query_planner().create_physical_plan(&logical, &state).await?,
             };
             // Not while planning, since the query may then go to the swarm, and be read on other nodes.
-            let _opening_files = this.planning.open_ahead(&physical);
+            let opening_files = this.planning.open_ahead(&physical);
             if class != Class::Alone && this.expected_rows >= MANY_ROWS {
                 physical = this.for_many_rows(physical).await?;
             }
@@ -207,6 +209,7 @@ impl Query {
                 hold_back_answer();
             }
             let physical = fusion::fuse(physical, &context).await?;
+            let _fetching = this.planning.fetch_beside(&physical, &context, opening_files.is_some());
             let in_bulk = || bulk::wherever_it_suits(Arc::clone(&physical));
             let physical = match class {
                 Class::Light | Class::Heavy => rewrites.apply(Rewrite::Bulk, in_bulk)?.unwrap_or(physical),
@@ -227,6 +230,7 @@ impl Query {
     /// end early or go to the swarm. Before it does, `fetch_whole` may ask for some files in one piece.
     pub(crate) async fn fetch_ahead(
         self,
+        bucket: &Bucket,
         fetch_whole: impl FnOnce(&Arc<dyn ExecutionPlan>),
     ) -> Result<()> {
         let Some(plan) = self.physical.into_inner() else { return Ok(()) };
@@ -240,7 +244,8 @@ impl Query {
         if wants_pages {
             let (plan, context) =
                 (fusion::with_filters_folded(plan)?, self.planning.state.task_ctx());
-            apiary_exec::scan::fetch_ahead(&plan, &context, opening.is_some()).await?;
+            let (means, lead) = ((&*context, bucket), Lead::BeforeTheHead);
+            apiary_exec::scan::fetch_ahead(&plan, means, lead, opening.is_some()).await?;
         }
         OptionFuture::from(opening).await;
         Ok(())

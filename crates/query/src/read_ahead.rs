@@ -8,6 +8,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 use apiary_exec::error::Result;
 use apiary_exec::runtime::Account;
@@ -20,6 +21,7 @@ use apiary_upkeep::packs::{Courier, Pace};
 use futures::FutureExt;
 use futures::future::{OptionFuture, try_join_all};
 use serde::{Deserialize, Serialize};
+use tokio::sync::oneshot;
 
 use crate::early::{Begun, Early, OpenSmallTables, is_small};
 use crate::new_files::{FetchNewFiles, fetch_whole_to_spare_a_round, has_time_to_spare};
@@ -31,6 +33,8 @@ use crate::worker::{Call, Client, Context, Permit, Session};
 
 /// A longer statement may take more than a round trip to plan.
 const LONGEST_SQL_BYTES: usize = 4 << 10;
+/// By then the query has come to its files itself.
+const FETCHES_FOR: Duration = Duration::from_secs(2);
 
 /// What can be done for a statement while the ledgers of the tables that it is likely to read are being read.
 pub(crate) struct Meanwhile<'a> {
@@ -100,8 +104,8 @@ impl<'a> Meanwhile<'a> {
         Early::of(self.request, &snapshots, self.permit).await
     }
 
-    /// Reads ahead. No file is opened until `has_no_job` says so. Dropping this stops the planning, and leaves
-    /// the reads that are under way for the query to take over.
+    /// Reads ahead. No file is opened until `has_no_job` says so. Dropping this stops the planning. A plan that
+    /// is finished goes on to ask for its pages, and the query takes those reads over.
     pub(crate) async fn read_ahead(
         &self,
         begun: Option<Begun>,
@@ -228,23 +232,35 @@ impl Call for ReadAhead {
         });
         let env = resources.bucket.env().clone();
         let planning = Planning { state, env, packs, facts: Arc::default(), keeper };
-        let (resources, tables) = (resources.clone(), session.tables.by_name()?);
-        let open_files = async move {
+        let (packs, tables) = (Arc::clone(&resources.packs), session.tables.by_name()?);
+        let plan = async move {
             let optimised = match early {
                 None => Optimised::of_sql(&planning.state, &sql, &tables).await?,
                 early => early,
             };
-            let Some(optimised) = optimised else { return Ok(()) };
-            let query = Query::plan(planning, optimised, Arc::clone(&resources.packs)).await?;
-            query.fetch_ahead(|plan| fetch_whole_to_spare_a_round(&resources, plan)).await
+            let query = optimised.map(|it| Query::plan(planning, it, packs));
+            OptionFuture::from(query).await.transpose()
         };
-        permit.run(open_files).await
+        let Some(query) = permit.run(plan).await? else { return Ok(()) };
+        let its = resources.clone();
+        let fetch = permit.run(async move {
+            query.fetch_ahead(&its.bucket, |plan| fetch_whole_to_spare_a_round(&its, plan)).await
+        });
+        // The footers arrive at about the time of the head, and their pages should not wait for the real plan.
+        let (env, (done, fetched)) = (resources.bucket.env().clone(), oneshot::channel());
+        let go_on = async move {
+            let outcome = env.timeout(FETCHES_FOR, fetch).await;
+            drop(permit);
+            done.send(outcome).ok();
+        };
+        resources.bucket.spawn(go_on).detach();
+        fetched.await.ok().flatten().unwrap_or(Ok(()))
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use apiary_bucket::sim::{Profile, SimStore};
+    use apiary_bucket::sim::{Link, Profile, SimStore};
     use apiary_swarm::{Member, MemberConfig};
     use apiary_table::SortedFile;
     use arrow::array::AsArray;
@@ -254,34 +270,34 @@ mod tests {
     use super::*;
     use crate::{Compute, Config, Engine};
 
-    fn start(store: &SimStore) -> Engine {
-        let (bucket, member) =
-            (store.connect().0, MemberConfig { site: "test".into(), heartbeat: None });
+    fn start(store: &SimStore) -> (Engine, Link) {
+        let ((bucket, link), member) =
+            (store.connect(), MemberConfig { site: "test".into(), heartbeat: None });
         let tables = Tables::new(Member::join(bucket.clone(), member));
         let config =
             Config { memory_bytes: 16 << 30, spill_dir: None, disk_cache: None, trim_heap: || {} };
-        Engine::new(tables, bucket, Compute::start(2).unwrap(), config).unwrap()
+        (Engine::new(tables, bucket, Compute::start(2).unwrap(), config).unwrap(), link)
     }
 
     fn request(sql: &str) -> Request {
         Request { sql: sql.into(), ..Request::default() }
     }
 
-    /// The count that `sql` gives, and how many footers and pages it has had to fetch.
-    async fn count_and_misses(engine: &Engine, sql: &str) -> (i64, u64) {
-        let before = engine.load().cache.misses;
+    /// The count that `sql` gives, and how many reads of files it has had to make.
+    async fn count_and_reads((engine, link): &(Engine, Link), sql: &str) -> (i64, usize) {
+        let (read, reads) = std::sync::mpsc::channel();
+        link.hold_back(move |_, key| {
+            (key.contains("/data/") || key.starts_with("summaries/")) && read.send(()).is_err()
+        });
         let rows = engine.execute(request(sql)).await.unwrap().stream;
         let rows: Vec<_> = rows.try_collect().await.unwrap();
-        (
-            rows[0].column(0).as_primitive::<Int64Type>().value(0),
-            engine.load().cache.misses - before,
-        )
+        (rows[0].column(0).as_primitive::<Int64Type>().value(0), reads.try_iter().count())
     }
 
     /// A table of so many summarised `files`, each an hour of so many `rows`, and of one new row.
     async fn table(files: i64, rows: u64) -> (SimStore, Snapshot) {
         let (store, name) = (SimStore::new(1, Profile::default()), TableName::parse("t").unwrap());
-        let engine = start(&store);
+        let (engine, _) = start(&store);
         let run = async |sql: &str| drop(engine.execute(request(sql)).await.unwrap());
         run("CREATE TABLE t (ts TIMESTAMP, s INT, x DOUBLE) WITH (time_column = 'ts', series = 's')").await;
         for hour in 0..files {
@@ -310,12 +326,14 @@ mod tests {
     async fn an_early_plan_leaves_the_query_nothing_to_fetch() {
         let (store, snapshot) = table(1, 400_000).await;
         let sql = "SELECT count(x), sum(x) FROM t WHERE s % 2 = 0";
-        let (count, misses) = count_and_misses(&start(&store), sql).await;
-        assert!(count == 200_001 && misses > 2, "{count} rows, {misses} misses");
+        let (count, reads) = count_and_reads(&start(&store), sql).await;
+        assert!(count == 200_001 && reads > 2, "{count} rows, {reads} reads");
 
-        let engine = start(&store);
-        let client = Client::new(engine.worker.clone(), Account::default());
+        let node = start(&store);
+        let client = Client::new(node.0.worker.clone(), Account::default());
         plan_against(&client, &request(sql), &[snapshot], None, None).await.unwrap();
-        assert_eq!(count_and_misses(&engine, sql).await, (200_001, 0));
+        // The last of its reads have yet to reach the store.
+        node.0.bucket.env().sleep(Duration::from_millis(500)).await;
+        assert_eq!(count_and_reads(&node, sql).await, (200_001, 0));
     }
 }

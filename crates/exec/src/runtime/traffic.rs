@@ -66,6 +66,18 @@ impl Traffic {
         with_current_query(|query| query.account.note(|profile| profile.fetched_bytes += bytes));
     }
 
+    /// Whether what this thread fetches next is bulk.
+    pub fn gives_way() -> bool {
+        let is_ahead = with_current_query(|query| query.account.traffic().ahead.get().is_some());
+        is_ahead != Some(true) && Traffic::bulk_store_for(0).is_some()
+    }
+
+    /// The bucket of this thread's query, if that has one and the store is distant.
+    pub fn distant_bucket() -> Option<Bucket> {
+        let bucket = with_current_query(|query| query.account.traffic().bulk.get().cloned());
+        bucket.flatten().filter(|it| !it.is_near())
+    }
+
     /// Counts `bytes` that the query of this thread is about to fetch. If they are bulk, or are read ahead, returns
     /// where from.
     pub fn bulk_store_for(bytes: u64) -> Option<Arc<dyn ObjectStore>> {

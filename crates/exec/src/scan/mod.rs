@@ -84,7 +84,7 @@ pub use entry::Entry;
 pub use forecast::Forecast;
 pub use gather::Gather;
 pub use nan::{ONE_NAN_NAME, one_nan};
-pub use opening::{fetch_ahead, open_ahead, open_files_ahead};
+pub use opening::{Lead, fetch_ahead, open_ahead, open_files_ahead};
 pub use pages::WantedValues;
 pub use portion::{Portions, Stretches};
 pub use program::{Calculator, Computation, Grain};

@@ -33,11 +33,11 @@ use super::pages::WantedValues;
 use super::portion::Overlap;
 use super::program::{Access, Footer, Program, Residue};
 use super::ranges::InRanges;
-use super::reader::{OpenFile, Reader};
+use super::reader::{OpenFile, Reader, Verified};
 use super::row_groups::{Bounds, RowGroups};
 use super::top_k_pruning::TopKPruning;
 use super::vector::{Mapper, Vectors};
-use super::{Forecast, Piece, ScanExec, ScanFile, Selection, Share, Witness};
+use super::{Forecast, Lead, Piece, ScanExec, ScanFile, Selection, Share, Witness};
 use crate::runtime::cancel;
 
 /// How far one partition's opening of files runs ahead.
@@ -478,6 +478,23 @@ impl Partition {
         ranges.sort_by_key(|range| range.start);
         ranges.dedup();
         Ok(ranges)
+    }
+
+    /// The object of `unit`, and the ranges that a [fetch](Partition::fetch) would want of it.
+    pub(super) async fn ranges_ahead(
+        &self,
+        unit: Unit,
+        lead: Lead,
+    ) -> Result<Option<(Arc<dyn Verified>, Vec<Range<u64>>)>> {
+        let row_group = match unit {
+            Unit::RowGroup(row_group) => row_group,
+            Unit::Part(part) => return self.ranges_of_part_ahead(part, lead).await,
+        };
+        let Some(residue) = self.residue(&row_group.open.file, &row_group, None)? else {
+            return Ok(None);
+        };
+        let ranges = self.chunks_to_fetch(&row_group, &residue)?;
+        Ok(Some((row_group.open, ranges)))
     }
 
     pub(super) fn fetch(self: &Arc<Self>, unit: Unit) -> Result<Step<Fetched>> {

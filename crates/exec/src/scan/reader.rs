@@ -76,7 +76,7 @@ pub(super) struct OpenFile {
 }
 
 /// An object of which ranges can be checked, and so cached.
-pub(super) trait Verified: Sync {
+pub(super) trait Verified: Send + Sync {
     fn file(&self) -> &ScanFile;
 
     /// Whether `bytes` are what was written at `start`.
@@ -196,10 +196,29 @@ pub struct Reader {
     files: Cache<Arc<str>, Arc<OpenFile>, BySize>,
     pub(super) copies: Cache<Arc<str>, Arc<OpenCopy>, BySize>,
     chunks: Cache<ChunkKey, Bytes, BySize>,
+    /// The first of each set of chunks that a scan is fetching.
+    under_way: Mutex<Vec<ChunkKey>>,
     /// The keys of the copies that scans have had to do without.
     lost_copies: Mutex<BTreeSet<Arc<str>>>,
     disk: Option<Disk>,
     counts: Mutex<CacheCounts>,
+}
+
+/// Has a chunk listed as under way, until it is dropped.
+struct Fetching<'a>(&'a Mutex<Vec<ChunkKey>>, ChunkKey);
+
+impl<'a> Fetching<'a> {
+    fn new(list: &'a Mutex<Vec<ChunkKey>>, chunk: ChunkKey) -> Self {
+        list.lock().push(chunk.clone());
+        Fetching(list, chunk)
+    }
+}
+
+impl Drop for Fetching<'_> {
+    fn drop(&mut self) {
+        let mut list = self.0.lock();
+        list.iter().position(|it| *it == self.1).map(|place| list.swap_remove(place));
+    }
 }
 
 impl crate::runtime::Cache for Reader {
@@ -238,6 +257,7 @@ impl Reader {
             // The counts are the entries expected, which size the caches' shards and histories.
             files: Cache::with_weighter((half >> 16) as usize, files, BySize),
             copies: Cache::with_weighter((half >> 18) as usize, copies, BySize),
+            under_way: Mutex::default(),
             lost_copies: Mutex::default(),
             chunks: Cache::with_weighter((half >> 20) as usize, half, BySize),
             disk: None,
@@ -486,11 +506,29 @@ impl Reader {
                 None => missing.push(range),
             }
         }
+        let first = missing.first().filter(|_| !Traffic::gives_way());
+        let _fetching = first.map(|range| Fetching::new(&self.under_way, key(range)));
         for (range, chunk) in self.fetch_missing(open, &missing).await? {
             self.chunks.insert(key(&range), chunk.clone());
             found.push((range, chunk));
         }
         Ok(found)
+    }
+
+    /// Gives `start` each read that [`Reader::chunks`] would make for `ranges`, unless it is already making them.
+    pub(super) fn start_fetching(
+        &self,
+        open: &dyn Verified,
+        mut ranges: Vec<Range<u64>>,
+        start: impl Fn(&str, Range<u64>),
+    ) {
+        // While this is held, no scan can begin a read that is about to be started for it.
+        let (file, under_way) = (open.file(), self.under_way.lock());
+        if under_way.iter().any(|(key, first)| *key == file.key && ranges.contains(first)) {
+            return;
+        }
+        ranges.retain(|it| self.in_memory(open, it).is_none() && !self.has_cached(file, it));
+        runs_of(&ranges).for_each(|run| start(&file.key, run[0].start..run[run.len() - 1].end));
     }
 
     /// Those of `ranges` that are not in memory, if the disk has them all.
@@ -544,8 +582,8 @@ impl Reader {
         open: &dyn Verified,
         ranges: &[Range<u64>],
     ) -> Result<Vec<(Range<u64>, Bytes)>, Cause> {
-        let runs = ranges.chunk_by(|a, b| b.start.saturating_sub(a.end) <= MAX_GAP_BYTES);
-        let fetches = runs.map(|run| again_if_damaged(move || self.fetch_chunks(open, run)));
+        let fetches =
+            runs_of(ranges).map(|run| again_if_damaged(move || self.fetch_chunks(open, run)));
         let fetched = try_join_all(Vec::from_iter(fetches)).await?.concat();
         fetched.iter().for_each(|(range, chunk)| self.note_miss(open.file(), range, chunk.clone()));
         Ok(fetched)
@@ -692,6 +730,11 @@ impl Reader {
     }
 }
 
+/// Those of some ascending `ranges` that share each request.
+fn runs_of(ranges: &[Range<u64>]) -> impl Iterator<Item = &[Range<u64>]> {
+    ranges.chunk_by(|a, b| b.start.saturating_sub(a.end) <= MAX_GAP_BYTES)
+}
+
 /// What `cache` has for `key`, or else what `read` gives. Those who ask at the same time share one read, but
 /// bulk readers have one of their own: a look-up must not wait for a read that is giving way to it.
 pub(super) async fn open_once<T, W: Weighter<Arc<str>, Arc<T>> + Clone>(
@@ -699,7 +742,7 @@ pub(super) async fn open_once<T, W: Weighter<Arc<str>, Arc<T>> + Clone>(
     key: &Arc<str>,
     read: impl Future<Output = Result<Arc<T>, Cause>>,
 ) -> Result<Arc<T>, Cause> {
-    let is_bulk = !cache.contains_key(key) && Traffic::bulk_store_for(0).is_some();
+    let is_bulk = !cache.contains_key(key) && Traffic::gives_way();
     let in_bulk: Option<Arc<str>> = is_bulk.then(|| format!("{key} in bulk").into());
     let open = cache.get_or_insert_async(in_bulk.as_ref().unwrap_or(key), read).await?;
     if let Some(in_bulk) = in_bulk {

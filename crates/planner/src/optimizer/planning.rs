@@ -6,15 +6,15 @@ use std::time::Duration;
 use apiary_bucket::Env;
 use apiary_exec::error::{Error, ErrorKind, UnreadableFile, cause, root_of};
 use apiary_exec::runtime::batches::{conform, without_views};
-use apiary_exec::runtime::{Class, cancel};
+use apiary_exec::runtime::{Class, Traffic, cancel};
 use apiary_exec::scan;
 use arrow::array::RecordBatch;
 use arrow::compute::concat_batches;
 use arrow::error::ArrowError;
 use datafusion::common::runtime::SpawnedTask;
 use datafusion::common::{DataFusionError, Result};
-use datafusion::execution::SessionState;
 use datafusion::execution::memory_pool::MemoryLimit;
+use datafusion::execution::{SessionState, TaskContext};
 use datafusion::logical_expr::{LogicalPlan, LogicalPlanBuilder};
 use datafusion::physical_plan::ExecutionPlan;
 use serde::Serialize;
@@ -64,10 +64,16 @@ impl Planning {
         if self.class_of(&physical) != Class::Light {
             return Ok(None);
         }
-        let _opening = self.open_ahead(&physical);
+        let opening = self.open_ahead(&physical);
         let physical = interval_join::wherever_it_suits(Arc::clone(&physical))?.unwrap_or(physical);
         let schema = physical.schema();
-        let batches = match fusion::collect(physical, self.state.task_ctx()).await {
+        let run = async {
+            let context = self.state.task_ctx();
+            let fused = fusion::fuse(physical, &context).await?;
+            let _fetching = self.fetch_beside(&fused, &context, opening.is_some());
+            datafusion::physical_plan::collect(fused, context).await
+        };
+        let batches = match run.await {
             Err(error) if is_of_its_rows(&error) => return Ok(None),
             batches => batches?,
         };
@@ -111,6 +117,23 @@ impl Planning {
     pub fn open_ahead(&self, plan: &Arc<dyn ExecutionPlan>) -> Option<SpawnedTask<()>> {
         let reader = self.state.config().get_extension()?;
         (self.class_of(plan) == Class::Light).then(|| scan::open_ahead(plan, reader))?
+    }
+
+    /// Asks a distant store for the pages of a light `plan` that is about to run, for as long as the task is kept. That takes
+    /// in the files that are not yet open if they `are_being_opened`.
+    pub fn fetch_beside(
+        &self,
+        plan: &Arc<dyn ExecutionPlan>,
+        context: &Arc<TaskContext>,
+        are_being_opened: bool,
+    ) -> Option<SpawnedTask<Result<()>>> {
+        let is_light = || !Traffic::gives_way() && self.class_of(plan) == Class::Light;
+        let bucket = Traffic::distant_bucket().filter(|_| is_light())?;
+        let (plan, context) = (Arc::clone(plan), Arc::clone(context));
+        Some(SpawnedTask::spawn(async move {
+            let (means, lead) = ((&*context, &bucket), scan::Lead::BesideTheScans);
+            scan::fetch_ahead(&plan, means, lead, are_being_opened).await
+        }))
     }
 
     pub fn class_of(&self, plan: &Arc<dyn ExecutionPlan>) -> Class {

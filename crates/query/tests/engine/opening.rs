@@ -127,6 +127,46 @@ async fn on_a_distant_store_a_file_that_alone_would_take_a_round_for_its_footer_
     }
 }
 
+/// Two tables of one file each that is read by the page, and a node that has yet to open those.
+async fn two_paged_tables() -> (Node, [String; 2]) {
+    let store = store();
+    let (writer, reader, mut keys) = (Node::start(&store), Node::start(&store), Vec::new());
+    for name in ["a", "b"] {
+        let rows = "SELECT n % 3 AS g, sin(n) AS x, cos(n) AS y FROM range(80000) AS numbers(n)";
+        writer.ask(&format!("CREATE TABLE {name} AS {rows}")).await.unwrap();
+        let known = reader.tables.snapshot(&TableName::parse(name).unwrap()).await.unwrap();
+        assert!(known.files().len() == 1 && known.size_bytes() > 1 << 20);
+        keys.extend(known.files().map(|it| it.key.clone()));
+    }
+    make_distant(&reader).await;
+    (reader, keys.try_into().unwrap())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn on_a_distant_store_both_sides_of_a_join_ask_for_their_pages_at_once_and_only_once() {
+    let (reader, keys) = two_paged_tables().await;
+    let (read, mut reads) = mpsc::unbounded_channel();
+    let mut opened = BTreeSet::new();
+    reader.link.hold_back(move |_, key| {
+        let is_of_pages = key.contains("/data/") && !opened.insert(key.to_owned());
+        is_of_pages && read.send(key.to_owned()).is_ok()
+    });
+    let fetched = async {
+        let both = [next(&reader, &mut reads).await, next(&reader, &mut reads).await];
+        reader.link.heal();
+        assert_eq!(BTreeSet::from(both), BTreeSet::from(keys));
+    };
+    // So long a statement is not planned ahead.
+    let sql = format!(
+        "SELECT count(*) FROM (SELECT x FROM a) l JOIN (SELECT x FROM b) r USING (x) /* {} */",
+        "long ".repeat(1_000)
+    );
+    let before = reader.bucket.usage().bytes_read;
+    assert_eq!(tokio::join!(reader.ask(&sql), fetched).0.unwrap(), ["80000"]);
+    let (bytes, of_a_column) = (reader.bucket.usage().bytes_read - before, 80_000 * 8);
+    assert!(bytes < 3 * of_a_column, "{bytes} bytes");
+}
+
 /// A table of one large file for 1970, and then of small ones for 2020 that each have a sensor and a late row of its own.
 async fn busy_table(writer: &Node, batches: std::ops::Range<u64>) {
     if batches.start == 0 {

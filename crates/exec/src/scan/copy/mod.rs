@@ -25,9 +25,9 @@ use super::ahead::{Step, Work};
 use super::decode::Decoder;
 use super::partition::{Fetched, Held, Partition, Unit, opening_bytes};
 use super::program::{Access, Footer, Residue};
-use super::reader::{Cause, Chunks};
+use super::reader::{Cause, Chunks, Verified};
 use super::row_groups::Bounds;
-use super::{Forecast, Piece, ScanFile, Share, Vectors};
+use super::{Forecast, Lead, Piece, ScanFile, Share, Vectors};
 use crate::error::ErrorKind;
 
 /// A part is fetched with one request for each column, so it is about as large as a row group.
@@ -213,6 +213,24 @@ impl Partition {
         };
         let ranges = self.ranges_to_fetch(part, &open, &residue);
         Ok(self.forecast_of(&open.object, &ranges, part.rows_wanted(&open)))
+    }
+
+    pub(super) async fn ranges_of_part_ahead(
+        &self,
+        mut part: Part,
+        lead: Lead,
+    ) -> Result<Option<(Arc<dyn Verified>, Vec<Range<u64>>)>> {
+        let Some((open, residue)) = self.residue_of(&part)? else { return Ok(None) };
+        let on_series = self.conditions_on_other_series(&part, &residue);
+        // The scan may be reading that column just now.
+        if on_series.is_some() && lead == Lead::BesideTheScans {
+            return Ok(None);
+        }
+        if let Some(pages) = self.pages_that_pass(&part, &open, on_series).await {
+            part.pages = pages;
+        }
+        let ranges = self.ranges_to_fetch(&part, &open, &residue);
+        Ok(Some((open, ranges)))
     }
 
     pub(super) fn fetch_part(self: &Arc<Self>, mut part: Part) -> Result<Step<Fetched>> {
