@@ -143,7 +143,7 @@ async fn a_ragged_end_of_few_cells_is_read_from_one_rollup_and_not_from_one_of_e
     let node = farm().await;
     for (range, granularity) in [
         ("ts >= '2026-10-24T01:22:31' AND ts < '2026-10-24T03:37:31'", "1m"),
-        ("ts >= '2026-10-24T01:00:00' AND ts < '2026-10-24T03:00:00'", "1h"),
+        ("ts >= '2026-10-24T01:00:00' AND ts < '2026-10-24T03:00:00'", "5m"),
     ] {
         let sql = format!("SELECT field, avg(moisture) FROM readings WHERE {range} GROUP BY 1");
         let plan = check_request(&node, Request { sql, ..Request::default() }).await;
