@@ -40,7 +40,7 @@ impl Maker for Rollups {
     type Manifest = Manifest;
     type Error = Error;
 
-    const EDITION: u32 = 1;
+    const EDITION: u32 = 2;
 
     /// Those that are summarised, and that compaction is done with or nearly.
     fn settled_files<'a>(&self, snapshot: &'a Snapshot) -> Vec<&'a DataFile> {
@@ -68,9 +68,21 @@ impl Maker for Rollups {
         self.merge_piece(snapshot, (members, Piece::WHOLE), parts).await
     }
 
-    fn pieces(&self, snapshot: &Snapshot, members: &[Member], bytes: u64) -> usize {
+    fn pieces(
+        &self,
+        snapshot: &Snapshot,
+        (members, whole): (&[Member], Piece),
+        bytes: u64,
+    ) -> usize {
         let members = all_summarised(snapshot, members);
-        members.map_or(1, |it| MergePlan::new(snapshot, &it, PackKind::Plain).pieces(bytes))
+        members.map_or(1, |it| {
+            MergePlan::new(snapshot, &it, PackKind::Plain).of_piece(whole).pieces(bytes)
+        })
+    }
+
+    fn kept_of(&self, snapshot: &Snapshot, pack: &Pack) -> Option<Manifest> {
+        let members = all_summarised(snapshot, &pack.members).filter(|_| pack.edition() == 1)?;
+        MergePlan::new(snapshot, &members, PackKind::Plain).kept_of(&pack.manifest)
     }
 
     async fn merge_piece(

@@ -55,7 +55,7 @@ impl Manifest {
             readings.entry(column).or_default().bands = Some(bands);
         }
         for (column, histograms) in self.histograms {
-            let histograms = histograms.into_iter().map(|it| (stored(it.rollup), it.omitted));
+            let histograms = histograms.into_iter().map(|it| (stored(it.rollup()), it.omitted));
             readings.entry(column).or_default().histograms = histograms.collect();
         }
         let rollups = self.rollups.into_iter().map(stored).collect();
@@ -105,7 +105,7 @@ impl Manifest {
         };
         for (column, Reading { bands, histograms }) in readings {
             for (rollup, omitted) in histograms {
-                let histogram = Histogram { rollup: restored(rollup), omitted };
+                let histogram = Histogram::new(restored(rollup), omitted);
                 manifest.histograms.entry(column.clone()).or_default().push(histogram);
             }
             manifest.bands.extend(bands.map(|bands| (column, bands)));

@@ -11,13 +11,15 @@
 //!   [states](state) of every numeric column. A file has several, from fine to coarse. Values
 //!   that are far from the rest, such as error codes, are kept in cells of their own: see [bands].
 //! - A **histogram** is a rollup with one reading as a further dimension. Its rows, called *entries*,
-//!   say how many rows of a cell have each value. A column has them only if its values repeat.
+//!   say how many rows of a cell have each value. A column has them only if its values repeat. A large
+//!   one in a pack has [bins] too.
 //! - The **latest rows** are those of the file that are the last of their dimensions.
 //!
 //! The [planner](plan) swaps files for their summaries wherever that cannot change the answer, and
 //! reads the rest raw. For long ranges there are [packs], which merge the summaries of many files.
 
 pub(crate) mod bands;
+pub(crate) mod bins;
 pub mod build;
 mod description;
 mod empty_columns;
@@ -40,6 +42,7 @@ use apiary_table::{DataFile, Definition, Snapshot, ValueFilter};
 use serde::{Deserialize, Serialize};
 
 use self::bands::Bands;
+use self::bins::Bins;
 pub use self::build::Builder;
 pub use self::folded::FoldedTables;
 use apiary_exec::scan::{ScanFile, WantedValues, skipping};
@@ -101,10 +104,36 @@ struct Shard {
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub struct Histogram {
+    /// With only those of its dimensions that come before any blank one. It is a true histogram by those, whatever else it is by.
     #[serde(flatten)]
-    pub(crate) rollup: Rollup,
+    leading: Rollup,
+    /// The later ones that are not blank.
+    #[serde(default, skip_serializing_if = "Places::is_empty")]
+    also_by: Places,
     #[serde(default, skip_serializing_if = "Omitted::is_empty")]
     pub(crate) omitted: Omitted,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(crate) bins: Option<Bins>,
+}
+
+impl Histogram {
+    /// The last dimension of `rollup` must not be blank.
+    fn new(rollup: Rollup, omitted: Omitted) -> Histogram {
+        let (mut leading, mut also_by) = (rollup, Places::default());
+        if !rollup.blank.is_empty() {
+            leading.dimensions = rollup.blank.0.trailing_zeros() as usize;
+            also_by =
+                std::mem::take(&mut leading.blank).rest_of(leading.dimensions..rollup.dimensions);
+        }
+        Histogram { leading, also_by, omitted, bins: None }
+    }
+
+    pub(crate) fn rollup(&self) -> Rollup {
+        let Some(last) = self.also_by.0.checked_ilog2() else { return self.leading };
+        let dimensions = last as usize + 1;
+        let blank = self.also_by.rest_of(self.leading.dimensions..dimensions);
+        Rollup { dimensions, blank, ..self.leading }
+    }
 }
 
 /// The series that a histogram leaves out because their readings do not repeat, as the counters of
@@ -144,7 +173,7 @@ pub struct Rollup {
     /// Whether a cell may have values from several bands, and NULLs.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub(crate) mixes_bands: bool,
-    /// Those of its dimensions that it mixes too, and has as NULL. It has none unless it mixes bands.
+    /// Those of its dimensions that it mixes too, and has as NULL. It has none unless it mixes bands, or is a histogram.
     #[serde(default, skip_serializing_if = "Places::is_empty")]
     pub(crate) blank: Places,
     #[serde(flatten)]
@@ -171,6 +200,8 @@ impl Rollup {
 pub(crate) struct Places(u64);
 
 impl Places {
+    const MOST: usize = u64::BITS as usize;
+
     fn of(dimensions: &[String], is_among_them: impl Fn(&String) -> bool) -> Places {
         let places = dimensions.iter().zip(0..u64::BITS).filter(|(name, _)| is_among_them(name));
         Places(places.map(|(_, place)| 1 << place).sum())
@@ -181,7 +212,12 @@ impl Places {
     }
 
     fn has(self, place: usize) -> bool {
-        place < u64::BITS as usize && self.0 >> place & 1 == 1
+        place < Places::MOST && self.0 >> place & 1 == 1
+    }
+
+    /// Those in `range` that are not among these.
+    fn rest_of(self, range: Range<usize>) -> Places {
+        Places(range.filter(|&it| !self.has(it)).map(|it| 1 << it).sum())
     }
 
     /// The `dimensions` that are not at these places.
@@ -228,7 +264,8 @@ impl Manifest {
 
     /// How many objects its summaries take.
     fn objects(&self) -> usize {
-        let histograms: usize = self.histograms.values().map(Vec::len).sum();
+        let histograms = self.histograms.values().flatten();
+        let histograms: usize = histograms.map(|it| 1 + usize::from(it.bins.is_some())).sum();
         let further_shards: usize = self.shards.values().map(|shards| shards.len() - 1).sum();
         let others = usize::from(self.latest.is_some()) + usize::from(self.counts.is_some());
         self.rollups.len() + others + histograms + further_shards
@@ -254,15 +291,18 @@ impl Manifest {
             .is_ok_and(|it| self.dimensions_of_latest.is_none_or(|kept| it <= kept))
     }
 
+    /// A test of whether one of its summaries has all the `needed` dimensions.
+    fn having(&self, needed: Vec<&String>) -> impl Fn(&Rollup) -> bool + use<> {
+        let width = self.width_for(needed.iter().copied()).unwrap_or(usize::MAX);
+        let Places(places) = Places::of(&self.dimensions, |it| needed.contains(&it));
+        move |it: &Rollup| it.dimensions >= width && it.blank.0 & places == 0
+    }
+
     pub(crate) fn rollups_with<'a>(
         &self,
         needed: impl IntoIterator<Item = &'a String>,
     ) -> impl Iterator<Item = Rollup> {
-        let needed = Vec::from_iter(needed);
-        let width = self.width_for(needed.iter().copied()).unwrap_or(usize::MAX);
-        let Places(places) = Places::of(&self.dimensions, |it| needed.contains(&it));
-        let has_all = move |it: &Rollup| it.dimensions >= width && it.blank.0 & places == 0;
-        self.rollups.iter().copied().filter(has_all)
+        self.rollups.iter().copied().filter(self.having(Vec::from_iter(needed)))
     }
 
     pub(crate) fn counts_with<'a>(
@@ -277,9 +317,8 @@ impl Manifest {
         column: &str,
         needed: impl IntoIterator<Item = &'n String>,
     ) -> impl Iterator<Item = &'a Histogram> {
-        let width = self.width_for(needed).unwrap_or(usize::MAX);
-        let all = self.histograms.get(column).into_iter().flatten();
-        all.filter(move |histogram| histogram.rollup.dimensions >= width)
+        let has_all = self.having(Vec::from_iter(needed));
+        self.histograms.get(column).into_iter().flatten().filter(move |it| has_all(&it.rollup()))
     }
 }
 

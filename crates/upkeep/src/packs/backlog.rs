@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use apiary_bucket::Moment;
 use apiary_swarm::jobs::{Activity, Assignment, Fault, Plan, Runner};
-use apiary_table::{Error, Result, Snapshot, TableName};
+use apiary_table::{DataFile, Error, Result, Snapshot, TableName};
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -25,6 +25,58 @@ const MOST_PACKS_IN_PIECES: usize = 64;
 /// Pieces differ in size, so the last few to end are no stragglers until they have had this long.
 const TIME_FOR_A_PIECE: Duration = Duration::from_secs(300);
 const CONCURRENT_REQUESTS: usize = 32;
+
+/// What one pack is to be made of.
+pub(super) struct Group<'a, M> {
+    pub(super) members: &'a [Member<M>],
+    /// What it keeps of the one that it replaces.
+    pub(super) kept: Option<Pack<M>>,
+}
+
+impl<M> Group<'_, M> {
+    fn piece(&self, index: usize, of: usize) -> Piece {
+        Piece { index, of, is_supplement: self.kept.is_some() }
+    }
+}
+
+/// One node, and any others that would help it.
+pub(super) struct Hands<'a, K> {
+    pub(super) workshop: &'a Workshop<K>,
+    pub(super) crew: Option<&'a Crew>,
+    pub(super) piece_bytes: u64,
+}
+
+impl<K: Maker> Hands<'_, K> {
+    /// Tries to pack the first few `groups`, and no more than `most_alone` without help. The packs may lack their members.
+    pub(super) async fn make(
+        &self,
+        snapshot: &Snapshot,
+        groups: &[Group<'_, K::Manifest>],
+        most_alone: usize,
+    ) -> Vec<Option<Pack<K::Manifest>>> {
+        let Hands { workshop, crew, piece_bytes } = *self;
+        // The nodes of a job know nothing of stand-ins.
+        let has_stand_ins = (groups.iter().flat_map(|it| it.members))
+            .any(|member| member.files().any(DataFile::is_key_of_a_stand_in));
+        if let Some(crew) = crew.filter(|_| !has_stand_ins)
+            && let order = Order::new((workshop, crew), snapshot, groups, piece_bytes)
+            && crew.is_worth_waking_for(order.tasks())
+        {
+            return order.carry_out(crew).await.unwrap_or_else(|error| {
+                tracing::warn!(table = %snapshot.name(), %error, "packs left unmade");
+                vec![None]
+            });
+        }
+        let mut made = Vec::new();
+        for group in &groups[..most_alone.min(groups.len())] {
+            let what = (PackKind::Plain, group.piece(0, 1));
+            let piece = workshop.piece_or_warn(snapshot, group.members, what).await;
+            let pieces = piece.map(|it| [it].into_iter().chain(group.kept.clone()).collect());
+            made.push(pieces.and_then(|it| workshop.join(snapshot.name(), it)));
+        }
+        made
+    }
+}
 
 /// The plan of a job. A task's result is the key of its receipt, or empty if it could make nothing.
 #[derive(Serialize, Deserialize)]
@@ -67,49 +119,48 @@ impl Backlog {
     }
 }
 
-/// Some packs that are due, each with its members and the number of its pieces.
-pub(super) struct Order<'a, K: Maker> {
+/// Some packs that are due, each with the number of its pieces.
+struct Order<'a, K: Maker> {
     workshop: &'a Workshop<K>,
     snapshot: &'a Snapshot,
-    packs: Vec<(&'a [Member<K::Manifest>], usize)>,
+    packs: Vec<(&'a Group<'a, K::Manifest>, usize)>,
 }
 
 impl<'a, K: Maker> Order<'a, K> {
     /// For as many of the first `groups` as one job of `crew` can take.
-    pub(super) fn new(
+    fn new(
         (workshop, crew): (&'a Workshop<K>, &Crew),
         snapshot: &'a Snapshot,
-        groups: &[&'a [Member<K::Manifest>]],
+        groups: &'a [Group<'a, K::Manifest>],
         piece_bytes: u64,
     ) -> Self {
         let may_divide = crew.has_others() && groups.len() <= MOST_PACKS_IN_PIECES;
         let (mut packs, mut tasks) = (Vec::new(), 0);
-        for &members in groups {
-            let is_high = may_divide && members.iter().any(|it| it.as_pack().is_some());
+        for group in groups {
+            let is_high = may_divide && group.members.iter().any(|it| it.as_pack().is_some());
+            let whole = (group.members, group.piece(0, 1));
             let pieces =
-                if is_high { workshop.maker.pieces(snapshot, members, piece_bytes) } else { 1 };
+                if is_high { workshop.maker.pieces(snapshot, whole, piece_bytes) } else { 1 };
             tasks += pieces;
             if tasks > crew.capacity() && !packs.is_empty() {
                 break;
             }
-            packs.push((members, pieces));
+            packs.push((group, pieces));
         }
         Order { workshop, snapshot, packs }
     }
 
-    pub(super) fn tasks(&self) -> usize {
+    fn tasks(&self) -> usize {
         self.packs.iter().map(|(_, pieces)| pieces).sum()
     }
 
     /// Each of the packs without its members, unless some of its work is still to be done.
-    pub(super) async fn carry_out(&self, crew: &Crew) -> Result<Vec<Option<Pack<K::Manifest>>>> {
+    async fn carry_out(&self, crew: &Crew) -> Result<Vec<Option<Pack<K::Manifest>>>> {
         let (bucket, table) = (&self.workshop.bucket, self.snapshot.name());
-        let names = self.packs.iter().map(|(members, _)| members.iter().map(Name::of).collect());
-        let tasks = self
-            .packs
-            .iter()
-            .enumerate()
-            .flat_map(|(pack, &(_, of))| (0..of).map(move |index| (pack, Piece { index, of })));
+        let names = self.packs.iter().map(|(it, _)| it.members.iter().map(Name::of).collect());
+        let tasks = self.packs.iter().enumerate().flat_map(|(pack, &(group, of))| {
+            (0..of).map(move |index| (pack, group.piece(index, of)))
+        });
         let tasks = Vec::from_iter(tasks);
         let mut backlog =
             Backlog { table: table.clone(), packs: names.collect(), tasks: Vec::new() };
@@ -125,15 +176,16 @@ impl<'a, K: Maker> Order<'a, K> {
             results = self.share(&backlog, crew).await?;
         } else {
             for &task in &backlog.tasks {
-                let members = self.packs[task.0].0;
+                let members = self.packs[task.0].0.members;
                 results.push(backlog.make(self.workshop, self.snapshot, members, task).await?);
             }
         }
         undone.into_iter().zip(results).for_each(|(task, key)| keys[task].extend(key));
 
         let (mut left, mut takings) = (&keys[..], Vec::new());
-        for &(_, pieces) in &self.packs {
-            takings.push(self.take(left.split_off(..pieces).expect("each task has its keys")));
+        for &(group, pieces) in &self.packs {
+            let receipts = left.split_off(..pieces).expect("each task has its keys");
+            takings.push(self.take(receipts, group.kept.as_ref()));
         }
         stream::iter(takings).buffered(CONCURRENT_REQUESTS).try_collect().await
     }
@@ -143,7 +195,7 @@ impl<'a, K: Maker> Order<'a, K> {
         let Backlog { table, tasks, .. } = backlog;
         let describe = |pack: usize| async move {
             let Some(key) = backlog.members_key(pack) else { return Ok(()) };
-            let members = Vec::from_iter(self.packs[pack].0.iter().map(Member::flattened));
+            let members = Vec::from_iter(self.packs[pack].0.members.iter().map(Member::flattened));
             self.workshop.bucket.bulk().put(&key, frame(&members).into()).await
         };
         let descriptions = tasks.chunk_by(|a, b| a.0 == b.0).map(|tasks| describe(tasks[0].0));
@@ -162,7 +214,11 @@ impl<'a, K: Maker> Order<'a, K> {
     }
 
     /// The pack whose pieces have these `receipts`, if each has one. They are used up, even if they are of no use.
-    async fn take(&self, receipts: &[Vec<String>]) -> Result<Option<Pack<K::Manifest>>> {
+    async fn take(
+        &self,
+        receipts: &[Vec<String>],
+        kept: Option<&Pack<K::Manifest>>,
+    ) -> Result<Option<Pack<K::Manifest>>> {
         let bucket = &self.workshop.bucket;
         let Some(keys) = receipts.iter().map(|it| it.last()).collect::<Option<Vec<_>>>() else {
             return Ok(None);
@@ -171,6 +227,7 @@ impl<'a, K: Maker> Order<'a, K> {
         let pieces: Option<Vec<_>> =
             futures::future::try_join_all(reads).await?.into_iter().collect();
         bucket.delete(&receipts.concat()).await?;
+        let pieces = pieces.map(|it| it.into_iter().chain(kept.cloned()).collect());
         Ok(pieces.and_then(|pieces| self.workshop.join(self.snapshot.name(), pieces)))
     }
 }

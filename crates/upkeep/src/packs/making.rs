@@ -37,9 +37,19 @@ pub trait Maker: Send + Sync + 'static {
         parts: &mut PartUploader,
     ) -> Result<Self::Manifest, Self::Error>;
 
-    /// Into how many pieces to divide a pack of `members`, so that each is made from about so many bytes.
-    fn pieces(&self, _: &Snapshot, _members: &[Member<Self::Manifest>], _bytes: u64) -> usize {
+    /// Into how many pieces to divide that `whole` of a pack of some members, so that each is made from about so many bytes.
+    fn pieces(
+        &self,
+        _: &Snapshot,
+        _whole: (&[Member<Self::Manifest>], Piece),
+        _bytes: u64,
+    ) -> usize {
         1
+    }
+
+    /// Those parts of an outdated `pack` that go with a [supplement](Piece::is_supplement). `None` if all are to be made again.
+    fn kept_of(&self, _: &Snapshot, _pack: &Pack<Self::Manifest>) -> Option<Self::Manifest> {
+        None
     }
 
     /// Like [`Maker::merge`], for one piece of several.
@@ -110,11 +120,14 @@ pub struct Piece {
     pub index: usize,
     /// How many there are.
     pub of: usize,
+    /// Whether they come only to what an outdated pack [cannot keep](Maker::kept_of).
+    #[serde(default)]
+    pub is_supplement: bool,
 }
 
 impl Piece {
     /// The only one.
-    pub const WHOLE: Piece = Piece { index: 0, of: 1 };
+    pub const WHOLE: Piece = Piece { index: 0, of: 1, is_supplement: false };
 }
 
 /// Where a part is among the pieces of its pack.

@@ -164,6 +164,11 @@ impl<M> Pack<M> {
         !self.kind.is_plain()
     }
 
+    /// The [edition](Maker::EDITION) of the rules by which it was made.
+    pub fn edition(&self) -> u32 {
+        self.edition
+    }
+
     /// Where one of its parts is in the bucket.
     pub fn key(&self, part: usize) -> String {
         self.part_keys.get(part).cloned().unwrap_or_else(|| part_key(&self.stem, part))

@@ -293,13 +293,13 @@ async fn loaded() -> (SimStore, Snapshot) {
 }
 
 /// The packers of eight new nodes that help each other.
-async fn swarm(store: &SimStore, pace: Pace) -> Vec<Packer<TroubledByTheFirst>> {
+async fn swarm<K: Maker>(store: &SimStore, pace: Pace, maker: fn() -> K) -> Vec<Packer<K>> {
     let join = |_| {
         let (bucket, heartbeat) = (store.connect().0, Some(seconds(5)));
         let config = MemberConfig { site: "shed".into(), heartbeat };
         let member = apiary_swarm::Member::join(bucket.clone(), config);
         let tables = Tables::new(member.clone());
-        let packer = Packer::new(tables.clone(), bucket.clone(), TroubledByTheFirst::Slow, pace);
+        let packer = Packer::new(tables.clone(), bucket.clone(), maker(), pace);
         let merger = Merger::new(tables, bucket, MEMORY_BYTES, 4);
         let runners = BTreeMap::from([(Kind::Upkeep, packer.runner(merger.clone()))]);
         let jobs = Jobs::start(member.clone(), 4, runners);
@@ -311,9 +311,37 @@ async fn swarm(store: &SimStore, pace: Pace) -> Vec<Packer<TroubledByTheFirst>> 
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_swarm_makes_outdated_packs_again_a_height_at_a_time_with_rests() {
+    let ((store, snapshot), pace) = (loaded().await, Pace { fan_in: 2, ..Pace::default() });
+    let node = Node::start(&store);
+    let earlier = Packer::new(node.tables.clone(), node.member.bucket().clone(), Blanks::<0>, pace);
+    sleep(seconds(60)).await;
+    while earlier.pending(&snapshot).await.unwrap() > 0 {
+        earlier.tend(&readings()).await.unwrap();
+    }
+    let old = packs_in_the_index(&node).await;
+    drop((earlier, node));
+
+    let packers = swarm(&store, pace, || Blanks::<1>).await;
+    let left = async || packers[0].pending(&snapshot).await.unwrap();
+    assert_eq!(left().await, old.len());
+    let mut rest = packers[0].tend(&readings()).await.unwrap().at_latest.unwrap();
+    let high = left().await;
+    assert!(2 * high <= old.len() && old.len() - high > 2, "{high} are left of {}", old.len());
+    packers[0].tend(&readings()).await.unwrap();
+    assert!(rest >= seconds(3) && left().await == high, "it rests for {rest:?}");
+    while left().await > 0 {
+        sleep(rest).await;
+        rest = packers[0].tend(&readings()).await.unwrap().at_latest.unwrap();
+    }
+    let new = packs_in_the_index(&Node::start(&store)).await;
+    assert!(new.len() == old.len() && new.iter().all(|it| !old.contains(it)));
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_restart_of_every_node_loses_no_pack_that_a_job_had_made() {
     let ((store, snapshot), pace) = (loaded().await, Pace { fan_in: 2, ..Pace::default() });
-    let packers = swarm(&store, pace).await;
+    let packers = swarm(&store, pace, || TroubledByTheFirst::Slow).await;
     let due = packers[0].pending(&snapshot).await.unwrap();
     tokio::time::timeout(seconds(80), packers[0].tend(&readings())).await.unwrap_err();
     drop(packers);
@@ -338,7 +366,7 @@ async fn a_restart_of_every_node_loses_no_pack_that_a_job_had_made() {
 #[tokio::test(start_paused = true)]
 async fn the_packs_of_a_job_are_listed_without_waiting_for_a_straggler() {
     let ((store, snapshot), pace) = (loaded().await, Pace { fan_in: 2, ..Pace::default() });
-    let packers = swarm(&store, pace).await;
+    let packers = swarm(&store, pace, || TroubledByTheFirst::Slow).await;
     let due = packers[0].pending(&snapshot).await.unwrap();
     assert!(due >= 4, "{due}");
     let round = tokio::time::timeout(seconds(600), packers[0].tend(&readings())).await;

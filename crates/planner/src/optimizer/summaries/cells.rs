@@ -11,6 +11,7 @@ use datafusion::logical_expr::{Expr, LogicalPlan, LogicalPlanBuilder, ident, lit
 use super::cover::Reads;
 use super::lineage::Trace;
 use super::needs::Needs;
+use crate::summary::bins::Grid;
 use crate::summary::extreme_time::ExtremeTime;
 use crate::summary::file_set::scan_with_hints;
 use crate::summary::state::State;
@@ -26,6 +27,10 @@ pub(super) enum Form {
     },
     /// A histogram of this reading.
     Histogram(String),
+    /// Those of the [bins](super::bins) of such a histogram that have none of the query's constants.
+    UncutBins(String, Grid),
+    /// Its entries in the others.
+    WithinCutBins(String, Grid),
     /// A rollup, of which each cell is read as the first row that has this extreme.
     Extreme(ExtremeTime),
 }
@@ -33,6 +38,14 @@ pub(super) enum Form {
 impl Form {
     /// That of a summary which has every column that the query looks at.
     pub(super) const PLAIN: Form = Form::Rollup { stand_ins: BTreeMap::new(), divided_by: None };
+
+    /// The reading whose values it has, if it is any part of a histogram.
+    pub(super) fn tallied(&self) -> Option<&String> {
+        match self {
+            Form::Histogram(it) | Form::UncutBins(it, _) | Form::WithinCutBins(it, _) => Some(it),
+            Form::Rollup { .. } | Form::Extreme(_) => None,
+        }
+    }
 }
 
 pub(super) struct Cells<'a> {
@@ -52,7 +65,11 @@ impl Cells<'_> {
                 Form::Rollup { stand_ins, divided_by } => {
                     branches.extend(self.of_rollups(reads, stand_ins, divided_by.as_ref())?);
                 }
-                Form::Histogram(reading) => branches.push(self.of_histograms(reads, reading)?),
+                Form::Histogram(reading)
+                | Form::UncutBins(reading, _)
+                | Form::WithinCutBins(reading, _) => {
+                    branches.push(self.of_histograms(reads, reading, &form)?)
+                }
                 Form::Extreme(extreme) => branches.push(self.of_extremes(reads, extreme)?),
             }
         }
@@ -97,10 +114,26 @@ impl Cells<'_> {
         Ok(vec![with, without])
     }
 
-    fn of_histograms(&self, reads: Reads, reading: &str) -> Result<LogicalPlanBuilder> {
-        let is_stored = |state: &State| state.source() != Some(reading);
+    fn of_histograms(
+        &self,
+        reads: Reads,
+        reading: &str,
+        form: &Form,
+    ) -> Result<LogicalPlanBuilder> {
+        let are_bins = matches!(form, Form::UncutBins(..));
+        let is_stored = |state: &State| {
+            state.source() != Some(reading)
+                || are_bins && matches!(state, State::Max(_) | State::Total(_))
+        };
         let stored = self.states.iter().filter(|it| is_stored(it)).cloned().chain([State::Rows]);
-        let entries = self.scan("histograms", reads, |_| true, self.fields(stored)?)?;
+        let kind = if are_bins { "bins" } else { "histograms" };
+        let entries = self.scan(kind, reads, |_| true, self.fields(stored)?)?;
+        let is_cut = |grid: &Grid| self.needs.is_in_a_cut_bin(reading, *grid);
+        let entries = match form {
+            Form::UncutBins(_, grid) => entries.filter(is_cut(grid).is_not_true())?,
+            Form::WithinCutBins(_, grid) => entries.filter(is_cut(grid))?,
+            _ => entries,
+        };
         self.branch(entries, &BTreeMap::new(), |state| match is_stored(state) {
             true => Ok(state.column()),
             false => state.of_equal_rows(self.table()),

@@ -298,7 +298,9 @@ impl<'a> Coverer<'a> {
                 });
                 let rung = rung.filter(|_| self.units.holds(unit));
                 if let Some((rung, rest)) = &rung {
-                    self.read_cells(unit, pack, rung, offer, rest);
+                    for rung in chooser.with_bins(pack, rung, self.cells_fetched(pack, rung.0)) {
+                        self.read_cells(unit, pack, &rung, offer, rest);
+                    }
                 }
                 let rest = rung.as_ref().map_or(offer, |(_, rest)| rest);
                 members.iter().for_each(|member| self.roll_up(member, chooser, rest));
@@ -458,6 +460,10 @@ impl<'a> Coverer<'a> {
         let dimensions = Vec::from_iter(dimensions.map(String::as_str)).join(", ");
         let values = match form {
             Form::Histogram(reading) => format!(" with the histogram of {reading}"),
+            Form::UncutBins(reading, _) => format!(" with the bins of the histogram of {reading}"),
+            Form::WithinCutBins(reading, _) => {
+                format!(" near its constants with the histogram of {reading}")
+            }
             Form::Extreme(it) => format!(" with the times of the extremes of {}", it.reading),
             Form::Rollup { .. } => String::new(),
         };
@@ -465,11 +471,12 @@ impl<'a> Coverer<'a> {
             format!("rollup by {} [{dimensions}]{values}{}", rollup.granularity, unit.packed());
         let objects = source.scan(rollup.part, &self.wanted_values);
         let cells: u64 = objects.iter().map(|it| it.rows).sum();
-        let skipped = cells.saturating_sub(self.cells_fetched(source, *rollup) as u64);
+        let fetched = self.cells_fetched(source, *rollup) * self.needs.share_fetched(source, form);
+        let skipped = cells.saturating_sub(fetched as u64);
         let uses = &self.needs.uses;
         let Reads { files, hints, .. } = self.reads_of(form);
         hints.rows_skipped += skipped;
-        if let Form::Histogram(reading) = form {
+        if let Some(reading) = form.tallied() {
             let has_none = source.manifest.bands.get(reading).is_some_and(|it| !it.have_nan())
                 && (files.is_empty() || hints.without_nan.is_some());
             hints.without_nan = has_none.then(|| reading.clone());

@@ -111,6 +111,11 @@ impl Trace {
         }
     }
 
+    /// Whether anything that comes out at the top is worked out from that `column` of the table.
+    pub(super) fn passes_on(&self, column: &str) -> bool {
+        self.columns.iter().any(|it| mentions(it, column))
+    }
+
     fn start(scan: &TableScan, counts: fn(&PinnedTable) -> bool) -> Result<Option<Trace>> {
         Ok(PinnedTable::of(scan).filter(|table| counts(table) && scan.fetch.is_none()).map(
             |table| Trace {

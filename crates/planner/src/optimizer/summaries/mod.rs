@@ -10,6 +10,7 @@
 mod affine;
 mod aggregates;
 mod between;
+mod bins;
 mod bounds;
 mod cells;
 mod cover;

@@ -278,7 +278,7 @@ impl Chooser<'_> {
                 let histograms = manifest.histograms_with(column, dimensions.iter().copied());
                 let histograms = histograms.filter(|it| self.wants_none_of(&it.omitted));
                 adequate
-                    .extend(histograms.map(|it| (it.rollup, Form::Histogram((*column).clone()))));
+                    .extend(histograms.map(|it| (it.rollup(), Form::Histogram((*column).clone()))));
             }
         }
         if let Some(extreme) = self.extreme_that_is_picked(source, &readings) {

@@ -78,7 +78,8 @@ fn candidates(
 ) -> Result<Option<(LogicalPlanBuilder, Report)>> {
     let (time, columns) = (needs.time.clone(), trace.scan.projected_schema.fields());
     needs.conditions_of(trace)?;
-    columns.iter().filter(|it| *it.name() != time).for_each(|it| needs.shown(it.name()));
+    let shown = columns.iter().filter(|it| *it.name() != time && trace.passes_on(it.name()));
+    shown.for_each(|it| needs.shown(it.name()));
     // An outer join would make up rows in place of those that are left out.
     if needs.obstacle.is_some() || trace.is_padded {
         return Ok(None);

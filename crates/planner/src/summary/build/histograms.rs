@@ -150,9 +150,10 @@ impl<'a> Histograms<'a> {
             let Tally { granularity, dimensions, .. } = tally;
             let keys = self.dimensions[..dimensions].iter().chain([&self.source.time]);
             let keys = Vec::from_iter(keys.map(|&it| field(it)));
-            let part =
-                tally.write(self.combinations, &keys, (&field(column), bands))?.finish(parts)?;
-            Ok(Histogram { rollup: Rollup::plain(granularity, dimensions, part), omitted })
+            let part = tally
+                .write(self.combinations, &keys, (&field(column), bands), None)?
+                .finish(parts)?;
+            Ok(Histogram::new(Rollup::plain(granularity, dimensions, part), omitted))
         };
         kept.into_iter().map(write).collect()
     }

@@ -5,6 +5,7 @@
 //! that repeats is read once more for its [histograms]. Nothing here depends on the
 //! order of its rows for being right, only for being quick and worth it.
 
+mod bin_tally;
 mod cells;
 mod combinations;
 mod counts;
@@ -38,6 +39,7 @@ use parquet::file::properties::EnabledStatistics;
 use parquet::file::statistics::Statistics;
 use parquet::schema::types::ColumnPath;
 
+pub(super) use self::bin_tally::BinTally;
 pub(super) use self::cells::Cells;
 pub(super) use self::combinations::{Combinations, Run};
 use self::counts::Counts;
@@ -48,8 +50,11 @@ pub(super) use self::range_detection::{BandOfColumn, Banding, Outliers};
 use self::rollups::Rollups;
 use self::shape::Shape;
 pub(super) use self::shape::can_be_a_dimension;
-pub(super) use self::tally::{Entry, MOST_ENTRIES, Tally, encode};
+pub(super) use self::tally::{
+    ENTRIES_PER_BIN, Entry, LEAST_BINNED_ENTRIES, MOST_ENTRIES, Tally, encode,
+};
 use super::extreme_time::ExtremeTime;
+use super::state::State;
 use super::{Granularity, Manifest, Part, Rollup};
 
 /// A smaller file is read raw in a millisecond.
@@ -61,6 +66,11 @@ const BATCH_BYTES: usize = 2 << 20;
 const PAGE_ROWS: usize = 2_048;
 /// Large row groups, since each adds some kilobytes to the footer, and requests to a scan.
 const ROW_GROUP_ROWS: usize = 32 * PAGE_ROWS;
+/// A histogram in order of bin takes a third of the bytes for each entry, and has every series in each row group.
+const PAGE_ROWS_BY_BIN: usize = 2 * PAGE_ROWS;
+const ROW_GROUP_ROWS_BY_BIN: usize = 64 * PAGE_ROWS_BY_BIN;
+/// Neighbouring cells have much the same row of values, and this level finds those.
+const ZSTD_LEVEL_OF_VALUES: i32 = 6;
 /// Whoever reads one page of a column fetches its dictionary too.
 const DICTIONARY_BYTES: usize = 64 << 10;
 const STATE_DICTIONARY_BYTES: usize = 12 << 10;
@@ -254,13 +264,15 @@ pub(super) struct PartWriter {
     dimensions: Vec<usize>,
     /// What has been written of each of those.
     values: Vec<Option<ValueFilter>>,
+    /// The names of the time and the reading, if it is a histogram in order of bin.
+    by_bin: Option<[String; 2]>,
 }
 
 impl PartWriter {
     /// For rows that have their dimensions in these columns.
     pub(super) fn new(dimensions: impl IntoIterator<Item = usize>) -> PartWriter {
         let dimensions = Vec::from_iter(dimensions);
-        PartWriter { parquet: None, rows: 0, dimensions, values: Vec::new() }
+        PartWriter { parquet: None, rows: 0, dimensions, values: Vec::new(), by_bin: None }
     }
 
     /// For each dimension of a type that can be filtered, the values that it has had.
@@ -272,8 +284,10 @@ impl PartWriter {
     pub(super) fn write(&mut self, batch: &RecordBatch) -> Result<()> {
         let parquet = match &mut self.parquet {
             Some(parquet) => parquet,
-            empty => empty
-                .insert(parquet_writer(batch.schema())?.with_page_filters(self.dimensions.clone())),
+            empty => {
+                let parquet = parquet_writer(batch.schema(), self.by_bin.as_ref())?;
+                empty.insert(parquet.with_page_filters(self.dimensions.clone()))
+            }
         };
         let values = self.dimensions.iter().enumerate().map(|(place, &column)| {
             let new = ValueFilter::of(batch.column(column))?;
@@ -293,7 +307,7 @@ impl PartWriter {
     }
 }
 
-fn parquet_writer(schema: SchemaRef) -> Result<ParquetWriter> {
+fn parquet_writer(schema: SchemaRef, by_bin: Option<&[String; 2]>) -> Result<ParquetWriter> {
     let compression = match schema.fields().len() > MOST_ZSTD_COLUMNS {
         true => Compression::LZ4_RAW,
         false => Compression::ZSTD(ZstdLevel::default()),
@@ -326,6 +340,21 @@ fn parquet_writer(schema: SchemaRef) -> Result<ParquetWriter> {
         if field.name().starts_with("total{") || field.name().starts_with("m2{") {
             properties = properties.set_column_dictionary_enabled(column, false);
         }
+    }
+    if let Some([time, value]) = by_bin {
+        let [time, value, rows] =
+            [time, value, &State::Rows.name()].map(|it| ColumnPath::new(vec![it.clone()]));
+        let of_values = Compression::ZSTD(ZstdLevel::try_new(ZSTD_LEVEL_OF_VALUES)?);
+        properties = properties
+            .set_max_row_group_row_count(Some(ROW_GROUP_ROWS_BY_BIN))
+            .set_data_page_row_count_limit(PAGE_ROWS_BY_BIN)
+            .set_write_batch_size(PAGE_ROWS_BY_BIN)
+            .set_column_dictionary_enabled(time, true)
+            .set_column_dictionary_enabled(value.clone(), false)
+            .set_column_compression(value, of_values)
+            // Neighbouring values are about as common as each other.
+            .set_column_dictionary_enabled(rows.clone(), false)
+            .set_column_encoding(rows, Encoding::DELTA_BINARY_PACKED);
     }
     Ok(ParquetWriter::new(Vec::new(), schema, properties.build())?)
 }

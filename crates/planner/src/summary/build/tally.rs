@@ -8,20 +8,25 @@
 //!
 //! Questions ask for some series, or for the values beyond a limit. So the entries of a row group are divided into
 //! *zones* by their values, and are in order of series within each. Either question then skips most pages.
+//! A large histogram of a pack is in order of [bin](crate::summary::bins) throughout. A file's must keep its very bytes, so
+//! that a lost one can be made again.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use arrow::array::{
-    ArrayRef, AsArray, Int64Array, RecordBatch, TimestampMicrosecondArray as Times, UInt32Array,
+    Array, ArrayRef, AsArray, Int64Array, RecordBatch, TimestampMicrosecondArray as Times,
+    UInt32Array,
 };
 use arrow::compute::{SortColumn, cast, lexsort_to_indices, take};
 use arrow::datatypes::{DataType, Decimal128Type, Field, Float64Type, Int64Type, Schema};
 use datafusion::common::{HashMap, HashSet, Result};
 
 use super::combinations::{Combination, Combinations};
-use super::{PAGE_ROWS, PartWriter, ROW_GROUP_ROWS};
+use super::{PAGE_ROWS, PartWriter, ROW_GROUP_ROWS, ROW_GROUP_ROWS_BY_BIN};
 use crate::summary::Granularity;
 use crate::summary::bands::{Bands, Rank};
+use crate::summary::bins::Grid;
 use crate::summary::state::State;
 
 /// A bound on memory: an entry takes about 60 bytes here.
@@ -32,6 +37,9 @@ const MOST_DIGITS: u8 = 18;
 const ZONE_EDGES: [usize; 4] = [1, 5, 11, 15];
 /// A smaller row group takes so few bytes that it is not worth dividing.
 const LEAST_ZONED_PAGES: usize = 8;
+/// Bins are of use only in a histogram of this many entries, and only if a cell has so many of them in each of its bins.
+pub(in crate::summary) const LEAST_BINNED_ENTRIES: u64 = 16 << 10;
+pub(in crate::summary) const ENTRIES_PER_BIN: u64 = 4;
 
 /// Whether a column of this type can have a histogram.
 pub(super) fn can_tally(data_type: &DataType) -> bool {
@@ -51,7 +59,12 @@ pub(in crate::summary) fn encode(values: &ArrayRef) -> Result<Int64Array> {
     })
 }
 
-fn decode(codes: Int64Array, data_type: &DataType) -> Result<ArrayRef> {
+/// The double that a `code` of the column `value` stands for, unless that is a decimal.
+pub(super) fn value_of(code: i64, value: &Field) -> f64 {
+    if value.data_type().is_floating() { Rank(code).value() } else { code as f64 }
+}
+
+pub(super) fn decode(codes: Int64Array, data_type: &DataType) -> Result<ArrayRef> {
     Ok(match data_type {
         DataType::Decimal128(..) => {
             Arc::new(codes.unary::<_, Decimal128Type>(i128::from).with_data_type(data_type.clone()))
@@ -75,7 +88,41 @@ impl Entry {
     /// Its times are those of an entry that is no record.
     pub(in crate::summary) const EMPTY: Entry =
         Entry { rows: 0, first_time: i64::MAX, last_time: i64::MIN };
+
+    pub(super) fn add(&mut self, other: Entry) {
+        self.rows += other.rows;
+        self.first_time = self.first_time.min(other.first_time);
+        self.last_time = self.last_time.max(other.last_time);
+    }
 }
+
+/// A column for each of the `keys`, of which the last is the time, with a row for each of some `cells`. None of those is
+/// before the `earliest` row.
+pub(super) fn keys_of_cells(
+    all: &Combinations,
+    keys: &[Field],
+    cells: impl Iterator<Item = (Combination, Option<i64>)> + Clone,
+    earliest: Option<i64>,
+) -> Result<Vec<ArrayRef>> {
+    let (time, dimensions) = keys.split_last().expect("time is a key");
+    let mut columns = all.columns(cells.clone().map(|it| it.0), dimensions.len())?;
+    let times = Times::from_iter(cells.map(|(_, bucket)| bucket.and(bucket.max(earliest))));
+    columns.push(Arc::new(times.with_data_type(time.data_type().clone())));
+    Ok(columns)
+}
+
+/// One `end` of each of some `entries`, if it has kept that. Those of rows that have no time are `None`.
+pub(super) fn known_times(
+    time: &Field,
+    entries: impl Iterator<Item = Option<Entry>>,
+    end: fn(&Entry) -> i64,
+) -> ArrayRef {
+    let known = entries.map(|it| it.as_ref().map(end).filter(|&it| it != end(&Entry::EMPTY)));
+    Arc::new(Times::from_iter(known).with_data_type(time.data_type().clone()))
+}
+
+/// An entry that is about to be written, with the number of its cell and its code.
+type Placed = (u32, Option<i64>, Entry);
 
 struct Cell {
     prefix: Combination,
@@ -130,14 +177,12 @@ impl Tally {
         });
         let cell = &mut self.cells[number];
         self.entries -= cell.len();
-        for (code, Entry { rows, first_time, last_time }) in entries {
+        for (code, more) in entries {
             let entry = match code {
                 Some(code) => cell.entries.entry(code).or_insert(Entry::EMPTY),
                 None => &mut cell.nulls,
             };
-            entry.rows += rows;
-            entry.first_time = entry.first_time.min(first_time);
-            entry.last_time = entry.last_time.max(last_time);
+            entry.add(more);
         }
         self.entries += cell.len();
     }
@@ -160,22 +205,21 @@ impl Tally {
         finer.cells.iter().for_each(|it| self.add((all, it.prefix), it.bucket, it.iter()));
     }
 
-    /// Writes it in order of dimensions, time and value, but for its zones. `keys` are its dimensions and the time.
+    /// Writes it in order of dimensions, time and value, but for its zones, or for its bins on any `grid` if those are worth it.
+    /// `keys` are its dimensions and the time.
     pub(in crate::summary) fn write(
-        &self,
+        mut self,
         all: &Combinations,
         keys: &[Field],
         (value, bands): (&Field, Option<&Bands>),
+        grid: Option<Grid>,
     ) -> Result<PartWriter> {
         let time = keys.last().expect("time is a key");
-        let times = |times: Times| Arc::new(times.with_data_type(time.data_type().clone())) as _;
-        let mut of_cells = all.columns(self.cells.iter().map(|it| it.prefix), self.dimensions)?;
         let timed = self.cells.iter().filter(|it| it.bucket.is_some()).flat_map(Cell::iter);
         // The first row of all is a record, so some entry has its time.
         let earliest = timed.map(|(_, entry)| entry.first_time).min();
-        of_cells.push(times(
-            self.cells.iter().map(|it| it.bucket.and(it.bucket.max(earliest))).collect(),
-        ));
+        let cells = self.cells.iter().map(|it| (it.prefix, it.bucket));
+        let of_cells = keys_of_cells(all, keys, cells, earliest)?;
         let order = of_cells.iter().map(|it| SortColumn { values: it.clone(), options: None });
         let order = lexsort_to_indices(&Vec::from_iter(order), None)?;
 
@@ -185,54 +229,92 @@ impl Tally {
         let fields = keys.iter().cloned().chain([rows, value.clone()]).chain(ends);
         let schema = Arc::new(Schema::new(Vec::from_iter(fields.map(|it| it.with_nullable(true)))));
 
+        let zones = grid.zip(bands).and_then(|(grid, bands)| Zones::of(value, grid, bands));
+        let zones = zones.filter(|it| self.is_worth_dividing_into(it));
+        let mut part = PartWriter::new(0..self.dimensions);
+        part.by_bin = zones.as_ref().map(|_| [time.name().clone(), value.name().clone()]);
+        let mut write = |entries: Vec<Placed>| -> Result<()> {
+            let numbers = UInt32Array::from_iter_values(entries.iter().map(|it| it.0));
+            let columns = of_cells.iter().map(|key| take(key, &numbers, None));
+            let mut columns = columns.collect::<Result<Vec<_>, _>>()?;
+            let buckets = &of_cells[keys.len() - 1];
+            let timed = || entries.iter().map(|it| buckets.is_valid(it.0 as usize).then_some(it.2));
+            columns.extend([
+                Arc::new(Int64Array::from_iter_values(entries.iter().map(|it| it.2.rows))),
+                decode(entries.iter().map(|it| it.1).collect(), value.data_type())?,
+                known_times(time, timed(), |it| it.first_time),
+                known_times(time, timed(), |it| it.last_time),
+            ]);
+            part.write(&RecordBatch::try_new(Arc::clone(&schema), columns)?)
+        };
+
         let band_of = |code: Option<i64>| {
-            let rank = |code| {
-                if value.data_type().is_floating() {
-                    Rank::of(Rank(code).value())
-                } else {
-                    Rank::of(code as f64)
-                }
-            };
             code.map(|code| {
-                let band = |it: &Bands| it.all().iter().position(|it| it.contains(rank(code)));
+                let rank = Rank::of(value_of(code, value));
+                let band = |it: &Bands| it.all().iter().position(|it| it.contains(rank));
                 // A NaN with its sign bit set is lowest to a comparison and highest to a sort.
-                (bands.and_then(band), rank(code).value().is_nan())
+                (bands.and_then(band), rank.value().is_nan())
             })
         };
-        let (mut part, mut pending) = (PartWriter::new(0..self.dimensions), Vec::new());
+        let (mut pending, mut by_zone) = (Vec::<Placed>::new(), BTreeMap::<_, Vec<_>>::new());
         for (done, &number) in (1..).zip(order.values()) {
-            let start = pending.len();
-            pending.extend(self.cells[number as usize].iter().map(|(code, it)| (number, code, it)));
+            let (start, cell) = (pending.len(), &mut self.cells[number as usize]);
+            pending.extend(cell.iter().map(|(code, it)| (number, code, it)));
+            cell.entries = HashMap::new();
             pending[start..].sort_unstable_by_key(|(_, code, _)| *code);
             for band in pending[start..].chunk_by_mut(|a, b| band_of(a.1) == band_of(b.1)) {
                 keep_times_of_records(&mut Vec::from_iter(band.iter_mut().map(|it| &mut it.2)));
             }
+            if let Some(zones) = &zones {
+                pending
+                    .drain(..)
+                    .for_each(|it| by_zone.entry(zones.zone(it.1)).or_default().push(it));
+            }
             while pending.len() >= ROW_GROUP_ROWS || done == order.len() && !pending.is_empty() {
-                let mut entries =
-                    Vec::from_iter(pending.drain(..pending.len().min(ROW_GROUP_ROWS)));
-                if self.dimensions > 0 {
-                    entries = in_zones(entries, |(_, code, _)| *code);
-                }
-                let numbers = UInt32Array::from_iter_values(entries.iter().map(|it| it.0));
-                let columns = of_cells.iter().map(|key| take(key, &numbers, None));
-                let mut columns = columns.collect::<Result<Vec<_>, _>>()?;
-                let end = |get: fn(&Entry) -> i64| {
-                    let known = entries.iter().map(|(number, _, entry)| {
-                        let bucket = self.cells[*number as usize].bucket;
-                        bucket.map(|_| get(entry)).filter(|&it| it != get(&Entry::EMPTY))
-                    });
-                    times(known.collect())
-                };
-                columns.extend([
-                    Arc::new(Int64Array::from_iter_values(entries.iter().map(|it| it.2.rows))),
-                    decode(entries.iter().map(|it| it.1).collect(), value.data_type())?,
-                    end(|it| it.first_time),
-                    end(|it| it.last_time),
-                ]);
-                part.write(&RecordBatch::try_new(Arc::clone(&schema), columns)?)?;
+                let entries = Vec::from_iter(pending.drain(..pending.len().min(ROW_GROUP_ROWS)));
+                write(if self.dimensions > 0 { in_zones(entries, |it| it.1) } else { entries })?;
             }
         }
+        let mut entries = by_zone.into_values().flatten().peekable();
+        while entries.peek().is_some() {
+            write(entries.by_ref().take(ROW_GROUP_ROWS_BY_BIN).collect())?;
+        }
         Ok(part)
+    }
+
+    /// Otherwise the names of its series would take more bytes than the `zones` spare.
+    fn is_worth_dividing_into(&self, zones: &Zones) -> bool {
+        let bits = |cell: &Cell| cell.iter().fold(0u64, |all, it| all | 1 << zones.zone(it.0));
+        let runs: u64 = self.cells.iter().map(|it| u64::from(bits(it).count_ones())).sum();
+        self.entries as u64 >= LEAST_BINNED_ENTRIES.max(runs * ENTRIES_PER_BIN)
+    }
+}
+
+/// A zone for NULLs, one for each bin of the usual band, and one on each side of those.
+struct Zones<'a> {
+    value: &'a Field,
+    grid: Grid,
+    first: i64,
+    last: i64,
+}
+
+impl<'a> Zones<'a> {
+    fn of(value: &'a Field, grid: Grid, bands: &Bands) -> Option<Self> {
+        let usual = bands.all().first()?;
+        let first = grid.bin(usual.0.value()).checked_sub(1)?;
+        let last = grid.bin(usual.1.value()).checked_add(1)?;
+        (last.checked_sub(first)? < i64::from(u64::BITS - 1)).then_some(Zones {
+            value,
+            grid,
+            first,
+            last,
+        })
+    }
+
+    /// It is less than 64.
+    fn zone(&self, code: Option<i64>) -> u8 {
+        let bin = |code| self.grid.bin(value_of(code, self.value)).clamp(self.first, self.last);
+        code.map_or(0, |code| 1 + (bin(code) - self.first) as u8)
     }
 }
 

@@ -3,8 +3,8 @@
 use apiary_exec::scan::{ScanFile, Stretches, WantedValues};
 use apiary_table::Snapshot;
 
-use super::unrepeated;
-use crate::summary::{Granularity, Histogram, Manifest, Omitted, Part, Places, Rollup, Summarised};
+use super::histograms::Tallied;
+use crate::summary::{Granularity, Manifest, Part, Places, Rollup, Summarised};
 
 /// Buckets of under an hour are packed if they come to no more cells than this, or if they are [lean](Candidate::is_lean)
 /// and the pack spans no more of them than a chart shows.
@@ -46,12 +46,7 @@ pub(super) enum Kind {
     Latest,
     /// A rollup by the minute that has only the number of rows.
     Counts,
-    Histogram {
-        column: String,
-        omitted: Omitted,
-        /// Whether its entries are to be [looked through](super::unrepeated) for more.
-        may_omit_more: bool,
-    },
+    Histogram(Tallied),
 }
 
 impl Candidate {
@@ -88,11 +83,7 @@ impl Candidate {
         }
         let of_latest = pack.dimensions_of_latest.unwrap_or(pack.dimensions.len());
         all.extend(Candidate::latest(snapshot, members, &pack.dimensions[..of_latest]));
-        let columns = members[0].manifest.histograms.keys();
-        for column in columns.filter(|it| !pack.dimensions.contains(it)) {
-            let shapes = shapes(&Granularity::OF_HISTOGRAMS);
-            all.extend(shapes.flat_map(|it| Candidate::histograms(snapshot, members, column, it)));
-        }
+        all.extend(Candidate::histograms(members, pack, snapshot));
         all.extend(Candidate::counts(members, &pack.dimensions, series));
         let micros = Stretches::from_iter(spans().cloned()).micros();
         all.retain(|it| it.is_affordable(it.is_lean(pack, series), micros, expires_next));
@@ -107,7 +98,7 @@ impl Candidate {
                 !has_codes(pack)
                     && pack.dimensions[..self.dimensions].iter().all(|it| series.contains(it))
             }
-            Kind::Latest | Kind::Histogram { .. } => false,
+            Kind::Latest | Kind::Histogram(_) => false,
         }
     }
 
@@ -177,56 +168,6 @@ impl Candidate {
         })
     }
 
-    /// The histogram of this shape that omits least, and then a [lean](super::unrepeated) one if that may differ.
-    fn histograms(
-        snapshot: &Snapshot,
-        members: &[Summarised],
-        column: &str,
-        shape @ (granularity, dimensions): (Granularity, &[String]),
-    ) -> impl Iterator<Item = Candidate> + use<> {
-        let full = Candidate::histogram(members, column, shape, |it| it.omitted.iter().count());
-        let lean = Candidate::histogram(members, column, shape, |_| 0);
-        let lean = lean.filter(|_| granularity > Granularity::HOUR).and_then(|mut lean| {
-            let rows = || members.iter().map(|it| it.rows(snapshot)).sum::<u64>();
-            let has_many_entries = granularity == Granularity::DAY
-                && !dimensions.is_empty()
-                && lean.source_rows() * unrepeated::MOST_ROWS_PER_ENTRY > rows();
-            if let Kind::Histogram { may_omit_more, .. } = &mut lean.kind {
-                *may_omit_more = has_many_entries;
-            }
-            (has_many_entries || lean.sources != full.as_ref()?.sources).then_some(lean)
-        });
-        full.into_iter().chain(lean)
-    }
-
-    /// One that is made from each member's smallest, among those that have the least `cost`.
-    fn histogram(
-        members: &[Summarised],
-        column: &str,
-        (granularity, dimensions): (Granularity, &[String]),
-        cost: fn(&Histogram) -> usize,
-    ) -> Option<Candidate> {
-        let smallest = members.iter().map(|member| {
-            let adequate = member.manifest.histograms_with(column, dimensions).filter(|it| {
-                it.rollup.granularity <= granularity
-                    && it.omitted.0.keys().all(|it| dimensions.contains(it))
-            });
-            adequate.min_by_key(|it| (cost(it), it.rollup.part.rows))
-        });
-        let smallest: Vec<_> = smallest.collect::<Option<_>>()?;
-        let mut omitted = Omitted::default();
-        for (dimension, value) in smallest.iter().flat_map(|it| it.omitted.iter()) {
-            omitted.add(dimension, value);
-        }
-        Some(Candidate {
-            kind: Kind::Histogram { column: column.to_owned(), omitted, may_omit_more: false },
-            granularity,
-            dimensions: dimensions.len(),
-            files: Vec::new(),
-            sources: sources(members, smallest.iter().map(|it| it.rollup.part)),
-        })
-    }
-
     pub(super) fn source_rows(&self) -> u64 {
         self.sources.iter().chain(&self.files).map(|it| it.rows).sum()
     }
@@ -238,7 +179,8 @@ impl Candidate {
     /// Whether it is worth having even if it is as large as its sources, for the requests that it saves.
     pub(super) fn saves_requests(&self) -> bool {
         match (&self.kind, self.granularity) {
-            (Kind::Histogram { .. }, Granularity::HOUR | Granularity::DAY) => {
+            (Kind::Histogram(Tallied { bins: Some(_), .. }), _) => false,
+            (Kind::Histogram(_), Granularity::HOUR | Granularity::DAY) => {
                 self.source_bytes() <= MOST_HISTOGRAM_BYTES
             }
             _ => true,
@@ -265,9 +207,8 @@ impl Candidate {
                 .rollups
                 .iter()
                 .any(|it| does_for(it) && it.has_extreme_times >= has_extreme_times),
-            Kind::Histogram { column, omitted, .. } => {
-                let mut kept = pack.histograms.get(column).into_iter().flatten();
-                kept.any(|it| it.omitted.is_within(omitted) && does_for(&it.rollup))
+            Kind::Histogram(tallied) => {
+                tallied.is_redundant_in(pack, (self.granularity, self.dimensions), rows)
             }
         }
     }
@@ -285,10 +226,7 @@ impl Candidate {
             &Kind::Rollup { has_extreme_times } => {
                 pack.rollups.push(Rollup { has_extreme_times, ..plain })
             }
-            Kind::Histogram { column, omitted, .. } => {
-                let histogram = Histogram { rollup: plain, omitted: omitted.clone() };
-                pack.histograms.entry(column.clone()).or_default().push(histogram);
-            }
+            Kind::Histogram(tallied) => tallied.add_to(pack, plain),
         }
     }
 }
@@ -309,7 +247,7 @@ fn smallest_rollups(
 }
 
 /// The objects of one of the `parts` for each of `members`.
-fn sources(members: &[Summarised], parts: impl Iterator<Item = Part>) -> Vec<ScanFile> {
+pub(super) fn sources(members: &[Summarised], parts: impl Iterator<Item = Part>) -> Vec<ScanFile> {
     let all = WantedValues::default();
     members.iter().zip(parts).flat_map(|(member, part)| member.scan(part, &all)).collect()
 }

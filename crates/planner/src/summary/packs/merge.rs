@@ -129,9 +129,21 @@ impl MergePlan {
         pieces::count(&self.candidates, bytes)
     }
 
+    /// What goes with its supplement, of a pack of the same members that has this `manifest` and is of the first edition.
+    pub fn kept_of(&self, manifest: &Manifest) -> Option<Manifest> {
+        (manifest.without_summaries() == self.manifest).then(|| {
+            let mut kept = manifest.clone();
+            for histograms in kept.histograms.values_mut() {
+                histograms.retain(|it| it.rollup().granularity <= Granularity::HOUR);
+            }
+            kept
+        })
+    }
+
     /// The plan for one `piece` of it.
     #[must_use]
     pub fn of_piece(mut self, piece: Piece) -> MergePlan {
+        self.candidates.retain(|it| !piece.is_supplement || it.is_a_coarse_histogram());
         pieces::keep(&mut self.candidates, piece);
         self
     }
@@ -221,7 +233,9 @@ impl Step<'_> {
         let merger = candidate.merger(table, manifest)?;
         let (capacity, schema) =
             (merger.capacity(self.progress.memory_bytes) as u64, merger.schema().clone());
-        let Some(candidate) = &candidate.without_unrepeated(&self.session, &schema).await? else {
+        let candidate = candidate.without_unrepeated(&self.session, &schema).await?;
+        let Some(candidate) = &candidate.and_then(|it| it.going_with(&self.progress.manifest))
+        else {
             return Ok(());
         };
         if self.progress.shards.is_empty() {
@@ -320,8 +334,8 @@ impl Step<'_> {
             let mut batches = read(&self.session, schema, objects, filter.clone()).await?;
             while let Some(mut batch) = batches.try_next().await? {
                 merged.rows_read += batch.num_rows() as u64;
-                if let Kind::Histogram { omitted, .. } = &candidate.kind {
-                    batch = unrepeated::without(batch, omitted)?;
+                if let Kind::Histogram(tallied) = &candidate.kind {
+                    batch = unrepeated::without(batch, &tallied.omitted)?;
                 }
                 if batch.num_rows() == 0 {
                     continue;

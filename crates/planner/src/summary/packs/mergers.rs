@@ -16,9 +16,12 @@ use datafusion::logical_expr::ident;
 use datafusion::physical_expr::PhysicalExpr;
 
 use super::candidates::{Candidate, Kind};
+use super::histograms::Tallied;
 use crate::summary::bands::Bands;
+use crate::summary::bins::Grid;
 use crate::summary::build::{
-    BandOfColumn, Banding, Cells, Combinations, Entry, MOST_ENTRIES, PartWriter, Run, Tally, encode,
+    BandOfColumn, Banding, BinTally, Cells, Combinations, Entry, MOST_ENTRIES, PartWriter, Run,
+    Tally, encode,
 };
 use crate::summary::state::State;
 use crate::summary::{Granularity, Manifest, Places};
@@ -27,6 +30,7 @@ use crate::summary::{Granularity, Manifest, Places};
 const BYTES_PER_VALUE: usize = 24;
 /// What an entry of a histogram takes while it is merged.
 const BYTES_PER_ENTRY: usize = 100;
+const ENTRIES_AS_LARGE_AS_A_BIN: usize = 3;
 /// What it takes to number a series, and to note its latest times.
 const BYTES_PER_COMBINATION: usize = 128;
 /// However much memory there is, the tail of a shard should be small beside the pages that are read of it.
@@ -75,8 +79,8 @@ impl Candidate {
                 Box::new(OfRollups { banding: Banding::default(), blank, ..banded })
             }
             Kind::Counts => Box::new(OfCounts::new(keys)?),
-            Kind::Histogram { column, .. } => {
-                Box::new(OfHistograms::new(table, pack, (granularity, keys), column)?)
+            Kind::Histogram(tallied) => {
+                Box::new(OfHistograms::new(table, pack, (granularity, keys), tallied)?)
             }
             Kind::Latest => {
                 let keys = keys.iter().map(|key| table.index_of(key.name()));
@@ -169,11 +173,7 @@ impl Merger for OfRollups {
     }
 
     fn add(&mut self, batch: RecordBatch) -> Result<usize> {
-        let (schema, mut columns, rows) = batch.into_parts();
-        for (_, column) in columns.iter_mut().enumerate().filter(|it| self.blank.has(it.0)) {
-            *column = new_null_array(column.data_type(), rows);
-        }
-        let batch = RecordBatch::try_new(schema, columns)?;
+        let batch = with_nulls_at(batch, self.blank)?;
         let (runs, outliers) = (self.combinations.runs(&batch)?, self.banding.outliers(&batch)?);
         self.cells.add_stored(&batch, (&runs, &outliers), &self.combinations)?;
         Ok(self.cells.count())
@@ -184,6 +184,14 @@ impl Merger for OfRollups {
         part.write(&self.cells.take(&self.combinations)?)?;
         Ok(part)
     }
+}
+
+fn with_nulls_at(batch: RecordBatch, places: Places) -> Result<RecordBatch> {
+    let (schema, mut columns, rows) = batch.into_parts();
+    for (_, column) in columns.iter_mut().enumerate().filter(|it| places.has(it.0)) {
+        *column = new_null_array(column.data_type(), rows);
+    }
+    Ok(RecordBatch::try_new(schema, columns)?)
 }
 
 /// Counts are merged as cells that have no measures, and whose rows all have the cell's own time.
@@ -233,8 +241,15 @@ struct OfHistograms {
     schema: Schema,
     keys: Vec<Field>,
     bands: Option<Bands>,
-    tally: Tally,
+    blank: Places,
+    tally: TallyOf,
     combinations: Combinations,
+}
+
+enum TallyOf {
+    /// With the grid of the bins that it may be in order of.
+    Values(Tally, Option<Grid>),
+    Bins(BinTally),
 }
 
 impl OfHistograms {
@@ -242,10 +257,12 @@ impl OfHistograms {
         table: &Schema,
         pack: &Manifest,
         (granularity, keys): (Granularity, Vec<Field>),
-        column: &str,
+        Tallied { column, blank, bins, .. }: &Tallied,
     ) -> Result<OfHistograms> {
         let (mut fields, time) = (keys.clone(), || pack.time_column.clone());
-        fields.push(table.field_with_name(column)?.clone().with_nullable(true));
+        let value = table.field_with_name(column)?.clone().with_nullable(true);
+        let (bands, dimensions) = (pack.bands.get(column), keys.len() - 1);
+        fields.push(value.clone());
         for state in [State::Rows, State::Min(time()), State::Max(time())] {
             fields.push(state.field(table)?);
         }
@@ -253,8 +270,17 @@ impl OfHistograms {
         Ok(OfHistograms {
             // With time as one more dimension, a run is within one cell.
             combinations: Combinations::new(&schema, &Vec::from_iter(0..keys.len()))?,
-            tally: Tally::new(granularity, keys.len() - 1),
-            bands: pack.bands.get(column).cloned(),
+            tally: match *bins {
+                Some(grid) => {
+                    TallyOf::Bins(BinTally::new((granularity, dimensions), (value, grid)))
+                }
+                None => {
+                    let grid = bands.filter(|_| granularity > Granularity::HOUR).and_then(Grid::of);
+                    TallyOf::Values(Tally::new(granularity, dimensions), grid)
+                }
+            },
+            bands: bands.cloned(),
+            blank: *blank,
             schema,
             keys,
         })
@@ -267,10 +293,12 @@ impl Merger for OfHistograms {
     }
 
     fn capacity(&self, memory_bytes: usize) -> usize {
-        MOST_ENTRIES.min(memory_bytes / BYTES_PER_ENTRY)
+        let entries = MOST_ENTRIES.min(memory_bytes / BYTES_PER_ENTRY);
+        entries / if let TallyOf::Bins(_) = self.tally { ENTRIES_AS_LARGE_AS_A_BIN } else { 1 }
     }
 
     fn add(&mut self, batch: RecordBatch) -> Result<usize> {
+        let batch = with_nulls_at(batch, self.blank)?;
         let column = |index: usize| batch.column(self.keys.len() - 1 + index);
         let [buckets, firsts, lasts] =
             [0, 3, 4].map(|it| column(it).as_primitive::<TimestampMicrosecondType>());
@@ -287,14 +315,26 @@ impl Merger for OfHistograms {
                 let entry = Entry { rows: counts.value(row), first_time, last_time };
                 (codes.is_valid(row).then(|| codes.value(row)), entry)
             });
-            self.tally.add((&self.combinations, combination), bucket, entries);
+            let series = (&self.combinations, combination);
+            match &mut self.tally {
+                TallyOf::Values(tally, _) => tally.add(series, bucket, entries),
+                TallyOf::Bins(tally) => tally.add(series, bucket, entries),
+            }
         }
-        Ok(self.tally.entries())
+        Ok(match &self.tally {
+            TallyOf::Values(tally, _) => tally.entries(),
+            TallyOf::Bins(tally) => tally.entries(),
+        })
     }
 
     fn finish(self: Box<Self>) -> Result<PartWriter> {
-        let value = self.schema.field(self.keys.len());
-        self.tally.write(&self.combinations, &self.keys, (value, self.bands.as_ref()))
+        let OfHistograms { schema, keys, bands, tally, combinations, .. } = *self;
+        match tally {
+            TallyOf::Values(tally, grid) => {
+                tally.write(&combinations, &keys, (schema.field(keys.len()), bands.as_ref()), grid)
+            }
+            TallyOf::Bins(tally) => tally.write(&combinations, &keys),
+        }
     }
 }
 

@@ -3,6 +3,7 @@
 
 mod candidates;
 mod from_rows;
+mod histograms;
 mod merge;
 mod mergers;
 mod open;

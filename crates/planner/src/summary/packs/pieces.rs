@@ -9,6 +9,7 @@ use std::collections::BTreeMap;
 use apiary_upkeep::packs::{PartOfPiece, Piece};
 
 use super::candidates::{Candidate, Kind};
+use super::histograms::Tallied;
 use crate::summary::{Granularity, Manifest, Part, Rollup, Shard};
 
 const MOST_PIECES: usize = 16;
@@ -17,8 +18,7 @@ type Family = (Option<String>, Granularity);
 
 impl Candidate {
     fn family(&self) -> Family {
-        let column =
-            if let Kind::Histogram { column, .. } = &self.kind { Some(column) } else { None };
+        let column = if let Kind::Histogram(it) = &self.kind { Some(&it.column) } else { None };
         (column.cloned(), self.granularity)
     }
 
@@ -57,7 +57,7 @@ pub(super) fn keep(candidates: &mut Vec<Candidate>, piece: Piece) {
 }
 
 impl Manifest {
-    fn without_summaries(&self) -> Manifest {
+    pub(super) fn without_summaries(&self) -> Manifest {
         let (rollups, counts, latest, histograms, shards) = Default::default();
         Manifest { rollups, counts, latest, histograms, shards, ..self.clone() }
     }
@@ -69,9 +69,10 @@ impl Manifest {
             false => (*it, Kind::Rollup { has_extreme_times: it.has_extreme_times }),
         });
         let histograms = self.histograms.iter().flat_map(|(column, all)| {
-            all.iter().map(|it| {
-                let (column, omitted) = (column.clone(), it.omitted.clone());
-                (it.rollup, Kind::Histogram { column, omitted, may_omit_more: false })
+            all.iter().flat_map(move |it| {
+                let like =
+                    |(tallied, part)| (Rollup { part, ..it.rollup() }, Kind::Histogram(tallied));
+                Tallied::of(column, it).into_iter().map(like)
             })
         });
         let latest =
@@ -92,7 +93,9 @@ impl Manifest {
         let mut all = Vec::from_iter(all);
         // The order in which one board would have come to them.
         all.sort_by_key(|(_, (it, _))| {
-            (matches!(it.kind, Kind::MixedRollup { .. }), Reverse(it.dimensions), it.granularity)
+            let is_mixed = matches!(it.kind, Kind::MixedRollup { .. });
+            let has_blanks = matches!(&it.kind, Kind::Histogram(it) if !it.blank.is_empty());
+            (is_mixed, Reverse(it.dimensions), has_blanks, it.granularity)
         });
         for (piece, (candidate, part)) in all {
             let is_needless = match candidate.kind {

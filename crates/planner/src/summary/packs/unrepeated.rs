@@ -16,6 +16,7 @@ use datafusion::logical_expr::lit;
 use futures::TryStreamExt;
 
 use super::candidates::{Candidate, Kind};
+use super::histograms::Tallied;
 use super::merge::read;
 use crate::summary::build::{MOST_OMITTED, ROWS_PER_ENTRY};
 use crate::summary::{Granularity, Omitted};
@@ -42,12 +43,15 @@ impl Candidate {
         session: &SessionState,
         schema: &Schema,
     ) -> Result<Option<Candidate>> {
-        let Kind::Histogram { column, omitted, may_omit_more: true } = &self.kind else {
+        let Kind::Histogram(tallied @ Tallied { omitted, may_omit_more: true, .. }) = &self.kind
+        else {
             return Ok(Some(self.clone()));
         };
         let counts = self.count(session, schema, omitted).await?;
-        let choices = counts.iter().zip(schema.fields()).filter_map(|(counts, dimension)| {
-            let unrepeated = counts.iter().filter(|(_, it)| it.entries * ROWS_PER_ENTRY > it.rows);
+        let kept = counts.iter().zip(schema.fields()).enumerate();
+        let kept = kept.filter(|(place, _)| !tallied.blank.has(*place));
+        let choices = kept.filter_map(|(_, (counts, dimension))| {
+            let unrepeated = unrepeated(counts).into_iter();
             let mut more = omitted.clone();
             unrepeated.clone().for_each(|(name, _)| more.add(dimension.name(), name));
             let spared: u64 = unrepeated.map(|(_, it)| it.entries).sum();
@@ -57,11 +61,8 @@ impl Candidate {
             is_worth_it.then_some((spared, more))
         });
         let omitted = choices.max_by_key(|(spared, _)| *spared).map_or(omitted.clone(), |it| it.1);
-        let kind = (!omitted.is_empty()).then(|| Kind::Histogram {
-            column: column.clone(),
-            omitted,
-            may_omit_more: false,
-        });
+        let kind = (!omitted.is_empty())
+            .then(|| Kind::Histogram(Tallied { omitted, may_omit_more: false, ..tallied.clone() }));
         Ok(kind.map(|kind| Candidate { kind, ..self.clone() }))
     }
 
@@ -112,6 +113,20 @@ impl Candidate {
     }
 }
 
+/// Those of the `counts` whose readings hardly repeat. A counter that stands still for most of the time, or is read more often
+/// than it ticks, repeats a little. It is known by having more entries than most of the others together.
+fn unrepeated(counts: &BTreeMap<String, Count>) -> Vec<(&String, &Count)> {
+    let (mut unrepeated, mut others): (Vec<_>, Vec<_>) =
+        counts.iter().partition(|(_, it)| it.entries * ROWS_PER_ENTRY > it.rows);
+    others.sort_by_key(|(_, it)| it.entries);
+    let below = |place: usize| others[..place].iter().map(|(_, it)| it.entries).sum::<u64>();
+    let mut places = (others.len() * 3).div_ceil(4)..others.len();
+    let first = places.find(|&it| others[it].1.entries > below(it)).unwrap_or(others.len());
+    let largest = others.drain(first..);
+    unrepeated.extend(largest.filter(|(_, it)| it.entries * MOST_ROWS_PER_ENTRY > it.rows));
+    unrepeated
+}
+
 /// Those of some `entries` that are not of the `omitted` series.
 pub(super) fn without(mut entries: RecordBatch, omitted: &Omitted) -> Result<RecordBatch> {
     for (dimension, names) in &omitted.0 {
@@ -121,4 +136,23 @@ pub(super) fn without(mut entries: RecordBatch, omitted: &Omitted) -> Result<Rec
         entries = filter_record_batch(&entries, &are_kept)?;
     }
     Ok(entries)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_counter_that_ticks_in_one_row_of_ten_is_known_by_its_share_of_the_entries() {
+        let names_among = |thousands: &[u64]| {
+            let count = |it: &u64| (it.to_string(), Count { rows: 7_000_000, entries: it * 1_000 });
+            let counts = BTreeMap::from_iter(thousands.iter().map(count));
+            Vec::from_iter(unrepeated(&counts).into_iter().map(|(name, _)| name.clone()))
+        };
+        let gauges = [1, 2, 3, 9, 11, 14, 15, 20, 64, 69, 74];
+        assert_eq!(names_among(&gauges), [""; 0]);
+        assert_eq!(names_among(&[&gauges[..], &[700, 2_400]].concat()), ["2400", "700"]);
+        assert_eq!(names_among(&[&gauges[..], &[600, 700]].concat()), ["600", "700"]);
+        assert_eq!(names_among(&[1, 2, 3, 100]), [""; 0], "it repeats well enough");
+    }
 }

@@ -1,6 +1,7 @@
 //! Summaries must never change an answer, and must be used for the questions that they are for.
 
 mod between;
+mod bins;
 mod counters;
 mod dense;
 mod ends;

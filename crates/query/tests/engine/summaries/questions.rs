@@ -245,6 +245,59 @@ impl Questions {
         if groups.is_empty() { select } else { format!("{select} GROUP BY {}", groups.join(", ")) }
     }
 
+    /// Aggregates that only compare one reading with constants, which are often at the ends of bins.
+    pub(super) fn about_limits(&self) -> String {
+        let (measure, least, step) = match self.below(4) {
+            0 => ("ticks", 0.0, 16.0),
+            1 => ("depth", 9.0, 1.0 / 16.0),
+            _ => ("moisture", -7.0, 0.25),
+        };
+        let test = || {
+            let [one, other] = [(); 2].map(|()| least + step * self.below(56) as f64);
+            let sign = self.pick(&["<", "<=", ">", ">=", ">", "=", "<>"]);
+            match self.below(8) {
+                0 => self.test_of(measure, false),
+                1 => format!("{measure} {}BETWEEN {one} AND {other}", self.pick(&["", "NOT "])),
+                2 => format!("{measure} {sign} {}", one + step / 3.0),
+                _ => format!("{measure} {sign} {one}"),
+            }
+        };
+        let functions = self.some(1, 3, |this| {
+            let function = this.pick(&[
+                "count(*)",
+                "count(?)",
+                "sum(?)",
+                "avg(?)",
+                "min(?)",
+                "max(?)",
+                "min(ts)",
+                "max(ts)",
+                "avg(? * 2 + 1)",
+                "max(round(?))",
+                "count(DISTINCT CAST(ts AS DATE))",
+            ]);
+            match this.below(8) {
+                0 => format!("{} FILTER (WHERE {})", function.replace('?', measure), test()),
+                1 => format!("avg(CASE WHEN {} THEN 1e0 ELSE 0e0 END)", test()),
+                _ => function.replace('?', measure),
+            }
+        });
+        let functions = functions.iter().enumerate().map(|(index, it)| format!("{it} AS c{index}"));
+        let keys =
+            self.pick(&["sensor", "sensor, mode", "sensor, CAST(ts AS DATE)", "left(sensor, 2)"]);
+        let filter = if self.below(5) == 0 { "true".into() } else { test() };
+        let source = format!("{} AND {filter}", self.source(self.below(5) == 0));
+        match self.below(10) {
+            0 => {
+                format!("SELECT DISTINCT ON (sensor) sensor, ts FROM {source} ORDER BY sensor, ts")
+            }
+            _ => {
+                let functions = Vec::from_iter(functions).join(", ");
+                format!("SELECT {keys}, {functions} FROM {source} GROUP BY {keys}")
+            }
+        }
+    }
+
     /// Which groups have any row with a reading between two limits.
     pub(super) fn about_two_limits(&self) -> String {
         let is_joined = self.below(4) == 0;

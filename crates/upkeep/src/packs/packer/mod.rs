@@ -19,9 +19,9 @@ use parking_lot::Mutex;
 
 use self::open_rounds::{BETWEEN_OPEN_ROUNDS, Desk};
 use super::aside::{Aside, Work};
-use super::backlog::{Order, UpkeepRunner};
+use super::backlog::{Group, Hands, UpkeepRunner};
 use super::closed::{Closer, Views};
-use super::making::{Maker, PackKind, Workshop};
+use super::making::{Maker, Workshop};
 use super::open::OpenPacks;
 use super::renewal::{Renewer, Rests};
 use super::stored::Stored;
@@ -290,7 +290,12 @@ impl<K: Maker> Packer<K> {
         let files = self.workshop.maker.settled_files(snapshot);
         let mut row = self.lined_up(snapshot, &files, packs);
         let (due, is_waiting) = self.due(views, &row).await;
-        let made = self.make(&views.for_making, &row, &due).await;
+        let crew = self.compaction.as_ref().map(|(crew, _)| crew);
+        let hands = Hands { workshop: &*self.workshop, crew, piece_bytes: self.pace.piece_bytes };
+        let groups = due.iter().map(|it| Group { members: &row[it.clone()], kept: None });
+        let groups = Vec::from_iter(groups);
+        let made = hands.make(&views.for_making, &groups, PACKS_PER_ROUND).await;
+        drop(groups);
         let again = match (made.iter().any(Option::is_some), made.is_empty()) {
             (true, _) => Some(Duration::ZERO),
             (false, false) => Some(RETRY),
@@ -308,11 +313,7 @@ impl<K: Maker> Packer<K> {
             }
         }
         let renewal = match is_idle {
-            true => {
-                self.renewer
-                    .renew((&self.workshop, &self.sweeper), &views.for_making, &mut row)
-                    .await
-            }
+            true => self.renewer.renew((&hands, &self.sweeper), &views.for_making, &mut row).await,
             false => None,
         };
         let packs = row.iter().filter_map(Member::as_pack).cloned();
@@ -356,34 +357,6 @@ impl<K: Maker> Packer<K> {
         let heights: Vec<_> = row.iter().map(Member::height).collect();
         let groups = |&height: &usize| groups(&heights, height, self.pace.fan_in);
         BTreeSet::from_iter(&heights).into_iter().map(groups).collect()
-    }
-
-    /// Tries to pack the first few `groups` of `row`. The packs may lack their members.
-    async fn make(
-        &self,
-        snapshot: &Snapshot,
-        row: &[Member<K::Manifest>],
-        groups: &[Range<usize>],
-    ) -> Vec<Option<Pack<K::Manifest>>> {
-        let groups = Vec::from_iter(groups.iter().map(|group| &row[group.clone()]));
-        // The nodes of a job know nothing of stand-ins.
-        let has_stand_ins = (groups.iter().copied().flatten())
-            .any(|member| member.files().any(DataFile::is_key_of_a_stand_in));
-        if let Some((crew, _)) = self.compaction.as_ref().filter(|_| !has_stand_ins)
-            && let order =
-                Order::new((&self.workshop, crew), snapshot, &groups, self.pace.piece_bytes)
-            && crew.is_worth_waking_for(order.tasks())
-        {
-            return order.carry_out(crew).await.unwrap_or_else(|error| {
-                tracing::warn!(table = %snapshot.name(), %error, "packs left unmade");
-                vec![None]
-            });
-        }
-        let mut made = Vec::new();
-        for members in groups.into_iter().take(PACKS_PER_ROUND) {
-            made.push(self.workshop.pack_or_warn(snapshot, members, PackKind::Plain).await);
-        }
-        made
     }
 
     /// `packs`, and the `files` that are in none of them, in order of time. A pack that no longer
