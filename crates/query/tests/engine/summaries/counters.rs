@@ -12,13 +12,13 @@ async fn a_pack_has_days_of_the_metrics_that_repeat_and_answers_for_the_counters
          WITH (time_column = 'ts', series = 'device,metric')",
     )
     .await;
-    // Each of 20 devices has eleven metrics with ten values, and a counter. One more metric has no name.
+    // Each of 20 devices has eleven metrics with five values, and a counter. One more metric has no name.
     for first_hour in (0..8).map(|file| 498_000 + 4 * file) {
         node.must(&format!(
             "INSERT INTO readings
              SELECT to_timestamp({first_hour} * 3600 + step * 10), 'd' || s % 20, nullif('m' || s / 20, 'm12'),
                CASE WHEN s < 20 THEN {first_hour} * 3600 + step * 10 WHEN step % 97 = 0 THEN NULL
-                    WHEN step = s THEN 'NaN'::DOUBLE ELSE (step * 7 + s) % 10 / 4e0 - 1 END
+                    WHEN step = s THEN 'NaN'::DOUBLE ELSE (step * 7 + s) % 5 / 2e0 - 1 END
              FROM range(260) AS series(s), range(1440) AS steps(step)"
         ))
         .await;
