@@ -4,11 +4,13 @@
 //! leaves room for it. That size includes the query worker's, which has the same account of its own, and
 //! gives way as the node fills.
 
-use std::sync::Arc;
-use std::sync::atomic::{AtomicU32, AtomicUsize, Ordering::Relaxed};
+use std::fs::File;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use apiary_bucket::{Env, Moment};
+use parking_lot::RwLock;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use crate::{Definition, Resident};
@@ -51,8 +53,8 @@ pub(crate) const RESIDENT_PER_OPEN_BYTE: usize = 2;
 pub struct Memory {
     /// `None` where the size of the process means nothing, as in a simulation.
     limit_bytes: Option<usize>,
-    /// The id of the node's other process, or 0.
-    other_process: AtomicU32,
+    /// [Tells the size](Resident::open) of the node's other process.
+    other_process: RwLock<Option<File>>,
     claimed_bytes: AtomicUsize,
     workspace_kib: Arc<Semaphore>,
     workspaces: AtomicUsize,
@@ -73,7 +75,7 @@ impl Memory {
     pub(crate) fn unlimited() -> Memory {
         Memory {
             limit_bytes: None,
-            other_process: AtomicU32::new(0),
+            other_process: RwLock::default(),
             claimed_bytes: AtomicUsize::new(0),
             workspace_kib: Arc::new(Semaphore::new(Semaphore::MAX_PERMITS)),
             workspaces: AtomicUsize::new(0),
@@ -84,7 +86,7 @@ impl Memory {
 
     /// From now on the process `id` counts towards the limit too, in place of any that did before.
     pub fn share_with_process(&self, id: u32) {
-        self.other_process.store(id, Relaxed);
+        *self.other_process.write() = Resident::open(id);
     }
 
     /// The limit of the whole node.
@@ -113,7 +115,9 @@ impl Memory {
 
     /// The sizes of this process and of the node's other one, just now.
     pub fn processes(&self) -> [Resident; 2] {
-        [Resident::of("self"), Resident::of(self.other_process.load(Relaxed))]
+        static OWN: LazyLock<Option<File>> = LazyLock::new(|| Resident::open("self"));
+        let size = |statm: &Option<File>| statm.as_ref().and_then(Resident::read);
+        [size(&OWN), size(&self.other_process.read())].map(Option::unwrap_or_default)
     }
 
     /// [`Memory::used_percent`] when they had those sizes.

@@ -6,7 +6,9 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 /// So many hundredths of a node's limit are left for pages of the program that only its smaller process has.
 const UNSHARED_PERCENT: usize = 3;
+/// They are counted when a process has gained or lost so many, and a hundredth of what the node has beyond the least.
 const COUNT_EVERY_BYTES: usize = 1 << 20;
+const LEAST_LIMIT_BYTES: usize = 256 << 20;
 
 /// What this process and the node's other one have mapped from files, each page counted once.
 static PROGRAM_BYTES: AtomicUsize = AtomicUsize::new(0);
@@ -23,12 +25,19 @@ pub struct Resident {
 impl Resident {
     /// That of the process with this name in `/proc`, or nothing where the system does not tell.
     pub fn of(process: impl std::fmt::Display) -> Resident {
-        let statm = fs::read_to_string(format!("/proc/{process}/statm"));
-        statm.ok().and_then(|statm| Resident::parse(&statm)).unwrap_or_default()
+        Resident::open(process).as_ref().and_then(Resident::read).unwrap_or_default()
     }
 
-    /// From the text of a process's `statm`. It allocates nothing.
-    pub fn parse(statm: &str) -> Option<Resident> {
+    /// The file that tells it. Opening that takes several times as long as reading it again.
+    pub fn open(process: impl std::fmt::Display) -> Option<File> {
+        File::open(format!("/proc/{process}/statm")).ok()
+    }
+
+    /// What such a file says just now. It allocates nothing.
+    pub fn read(statm: &File) -> Option<Resident> {
+        let mut text = [0; 128];
+        let length = statm.read_at(&mut text, 0).ok()?;
+        let statm = str::from_utf8(&text[..length]).ok()?;
         let mut pages = statm.split(' ').skip(1).map(str::parse::<usize>);
         let (resident, from_files) = (pages.next()?.ok()?, pages.next()?.ok()?);
         let bytes = |pages: usize| pages * rustix::param::page_size();
@@ -62,12 +71,14 @@ pub struct ProgramPages {
 }
 
 impl ProgramPages {
-    /// Counting takes a millisecond, so it is done only if either process has gained or lost many pages.
-    pub fn count(&mut self, other_process: u32) {
+    /// Counting takes ten milliseconds, so it is done only if either process has gained or lost many pages, for a node of
+    /// `limit_bytes`.
+    pub fn count(&mut self, other_process: u32, limit_bytes: usize) {
+        let many_bytes = COUNT_EVERY_BYTES + limit_bytes.saturating_sub(LEAST_LIMIT_BYTES) / 100;
         let processes = [std::process::id(), other_process];
         let now_bytes = processes.map(|id| Resident::of(id).file_bytes);
         let mut changes = now_bytes.iter().zip(self.counted_at_bytes);
-        if changes.any(|(now, then)| now.abs_diff(then) > COUNT_EVERY_BYTES) {
+        if changes.any(|(now, then)| now.abs_diff(then) > many_bytes) {
             self.counted_at_bytes = now_bytes;
             let [ours, theirs] = processes.map(|id| program_pages(id).unwrap_or_default());
             let only_theirs = ours.iter().zip(&theirs).filter(|(ours, theirs)| ours < theirs);

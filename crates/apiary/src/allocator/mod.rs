@@ -31,7 +31,6 @@ use std::alloc::{GlobalAlloc, Layout};
 use std::cell::Cell;
 use std::fs::File;
 use std::io::Write;
-use std::os::unix::fs::FileExt;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicIsize, AtomicU32, AtomicUsize};
 use std::sync::{OnceLock, RwLock};
@@ -82,15 +81,25 @@ pub(crate) fn collect_thread() {
     }
 }
 
+/// The same for a thread that pauses between any two replies of the store, and is never idle for long. It keeps its
+/// [`small`] blocks from one sweep to the next, since they are the only ones in the processor's cache.
+pub(crate) fn collect_busy_thread() {
+    let sweeps = Some(SWEEPS.load(Relaxed));
+    let is_new_sweep = SWEEPS_AT_PAUSE.replace(sweeps) != sweeps;
+    if is_new_sweep || LOOKS_SINCE_COLLECTION.get() >= LOOKS_PER_COLLECTION {
+        collect_thread();
+    }
+}
+
 /// Hands back the pages of threads that have ended, and what is free in the C library's heap. Also counts the program's pages.
-fn sweep_for_ever() {
+fn sweep_for_ever(limit_bytes: usize) {
     let mut pages = ProgramPages::default();
     loop {
         std::thread::sleep(SWEEP_INTERVAL);
         SWEEPS.fetch_add(1, Relaxed);
         trim();
         heap::trim_c_library();
-        pages.count(OTHER_PROCESS.load(Relaxed));
+        pages.count(OTHER_PROCESS.load(Relaxed), limit_bytes);
     }
 }
 
@@ -156,6 +165,7 @@ static LARGE_BLOCKS_BYTES: AtomicUsize = AtomicUsize::new(0);
 thread_local! {
     static TAKEN_SINCE_LOOK_BYTES: Cell<usize> = const { Cell::new(0) };
     static SWEEPS_AT_COLLECTION: Cell<u32> = const { Cell::new(0) };
+    static SWEEPS_AT_PAUSE: Cell<Option<u32>> = const { Cell::new(None) };
     static LOOKS_SINCE_COLLECTION: Cell<u32> = const { Cell::new(0) };
 }
 
@@ -175,8 +185,8 @@ pub(crate) fn keep_within(limit_bytes: usize, role: Role) {
     if role == Role::Worker {
         in_use::start_counting();
     }
-    std::thread::Builder::new().name("sweep".into()).spawn(sweep_for_ever).ok();
-    if let Ok(statm) = File::open("/proc/self/statm") {
+    std::thread::Builder::new().name("sweep".into()).spawn(move || sweep_for_ever(limit_bytes)).ok();
+    if let Some(statm) = Resident::open("self") {
         // The first call may read a file, which must not happen inside the allocator.
         std::hint::black_box(rustix::param::page_size());
         WATCH.get_or_init(|| Watch { statm, limit_bytes, role });
@@ -235,16 +245,10 @@ struct Watch {
     role: Role,
 }
 
-fn read_resident(statm: &File) -> Option<Resident> {
-    let mut text = [0; 128];
-    let length = statm.read_at(&mut text, 0).ok()?;
-    Resident::parse(str::from_utf8(&text[..length]).ok()?)
-}
-
 fn resident_of(process: u32) -> Option<Resident> {
     let mut path = std::io::Cursor::new([0; 32]);
     write!(path, "/proc/{process}/statm").ok()?;
-    read_resident(
+    Resident::read(
         &File::open(str::from_utf8(&path.get_ref()[..path.position() as usize]).ok()?).ok()?,
     )
 }
@@ -273,7 +277,7 @@ impl Watch {
     /// What the node will come to with a block of `new_bytes` in place of one of `old_bytes`.
     /// Also settles whether memory is tight.
     fn percent_with(&self, old_bytes: usize, new_bytes: usize) -> usize {
-        let own = read_resident(&self.statm).unwrap_or_default();
+        let own = Resident::read(&self.statm).unwrap_or_default();
         let node = own.with(resident_of_others()).with_unshared_pages(self.limit_bytes);
         let slack_bytes = node.heap_bytes.saturating_sub(LARGE_BLOCKS_BYTES.load(Relaxed));
         let percent = self.percent(node.heap_bytes + node.file_bytes);
@@ -328,7 +332,7 @@ impl Watch {
             std::thread::sleep(WAIT_AT_CEILING);
         }
         let percent = self.percent_with(old_bytes, new_bytes);
-        let own = read_resident(&self.statm).unwrap_or_default();
+        let own = Resident::read(&self.statm).unwrap_or_default();
         last_words::exit(
             format_args!(
                 "a block of {new_bytes} bytes would take the node to {percent}% of its --memory"
