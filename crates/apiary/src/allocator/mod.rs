@@ -81,16 +81,6 @@ pub(crate) fn collect_thread() {
     }
 }
 
-/// The same for a thread that pauses between any two replies of the store, and is never idle for long. It keeps its
-/// [`small`] blocks from one sweep to the next, since they are the only ones in the processor's cache.
-pub(crate) fn collect_busy_thread() {
-    let sweeps = Some(SWEEPS.load(Relaxed));
-    let is_new_sweep = SWEEPS_AT_PAUSE.replace(sweeps) != sweeps;
-    if is_new_sweep || LOOKS_SINCE_COLLECTION.get() >= LOOKS_PER_COLLECTION {
-        collect_thread();
-    }
-}
-
 /// Hands back the pages of threads that have ended, and what is free in the C library's heap. Also counts the program's pages.
 fn sweep_for_ever(limit_bytes: usize) {
     let mut pages = ProgramPages::default();
@@ -165,7 +155,6 @@ static LARGE_BLOCKS_BYTES: AtomicUsize = AtomicUsize::new(0);
 thread_local! {
     static TAKEN_SINCE_LOOK_BYTES: Cell<usize> = const { Cell::new(0) };
     static SWEEPS_AT_COLLECTION: Cell<u32> = const { Cell::new(0) };
-    static SWEEPS_AT_PAUSE: Cell<Option<u32>> = const { Cell::new(None) };
     static LOOKS_SINCE_COLLECTION: Cell<u32> = const { Cell::new(0) };
 }
 
@@ -185,7 +174,10 @@ pub(crate) fn keep_within(limit_bytes: usize, role: Role) {
     if role == Role::Worker {
         in_use::start_counting();
     }
-    std::thread::Builder::new().name("sweep".into()).spawn(move || sweep_for_ever(limit_bytes)).ok();
+    std::thread::Builder::new()
+        .name("sweep".into())
+        .spawn(move || sweep_for_ever(limit_bytes))
+        .ok();
     if let Some(statm) = Resident::open("self") {
         // The first call may read a file, which must not happen inside the allocator.
         std::hint::black_box(rustix::param::page_size());

@@ -161,15 +161,13 @@ fn start_logging() {
 }
 
 fn coordination_runtime() -> std::io::Result<tokio::runtime::Runtime> {
-    let x = |name: &str, or: usize| std::env::var(name).map_or(or, |it| it.parse().unwrap());
-    let is_worker = std::env::args().nth(1).is_some_and(|it| it == worker::SUBCOMMAND);
     tokio::runtime::Builder::new_multi_thread()
-        .worker_threads(x(if is_worker { "X_W" } else { "X_N" }, COORDINATION_THREADS))
+        .worker_threads(COORDINATION_THREADS)
         .max_blocking_threads(MOST_BLOCKING_THREADS)
-        .thread_keep_alive(BLOCKING_IDLE_LIMIT * if is_worker { x("X_IDLE", 1) as u32 } else { 1 })
+        .thread_keep_alive(BLOCKING_IDLE_LIMIT)
         .thread_name("coordination")
         .thread_stack_size(STACK_BYTES)
-        .on_thread_park(if x("X_KEEP", 0) == 1 { allocator::collect_busy_thread } else { allocator::collect_thread })
+        .on_thread_park(allocator::collect_thread)
         .enable_all()
         .build()
 }
