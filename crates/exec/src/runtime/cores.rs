@@ -2,8 +2,8 @@
 //!
 //! The kernel shares a core evenly among the threads that want it, whatever order the [scheduler](super::scheduler)
 //! has put their tasks in. On a board with four threads and one core, a look-up would have a quarter of it beside a
-//! scan. So a thread takes a task only if there is a core for it, and the background leaves to the foreground those
-//! that it is using. `journal/one-core-for-the-light-question.md` has the figures.
+//! scan. So a thread takes a task only if there is a core for it, or if its statement [has had little](has_had_little). The
+//! background leaves to the foreground the cores that it is using. `journal/one-core-for-the-light-question.md` has the figures.
 //!
 //! Where the processor is rationed, the background would use up the ration while a question waits for the store, and each
 //! reply would then wait for the next. So there it stands still from a light question's first step to its end. A core that is
@@ -15,17 +15,15 @@ use std::time::{Duration, Instant};
 use super::memory::Share;
 
 /// A step that has lasted this long may go on for minutes, so the others of its set no longer wait for it.
+/// On a part of a core they wait that much longer.
 const FOREGROUND_PATIENCE: Duration = Duration::from_millis(20);
 const BACKGROUND_PATIENCE: Duration = Duration::from_millis(100);
-/// Nobody in the foreground waits for a statement that has had less than this. Its steps seldom yield, and those
-/// behind it would mostly send requests.
+/// A statement that has had less than this waits for no core. Its steps seldom yield, and another's would often only
+/// send a request.
 const LIGHT: Duration = Duration::from_millis(250);
 /// The background stands still for as long as it has run, up to this. After that it has what the kernel gives it.
 const LONGEST_STANDSTILL: Duration = Duration::from_secs(2);
 
-/// Under a quota, the processor is rationed if the background's latest steps have taken this many times their processor time.
-const RATIONED_ABOVE: f64 = 2.5;
-const LATEST_STEPS: Duration = Duration::from_secs(1);
 /// A light question that lasts longer is waiting for its client, or for a store that is away.
 const QUESTION_LASTS: Duration = Duration::from_secs(5);
 
@@ -37,13 +35,12 @@ pub(super) struct Cores {
     /// For how long the background has stood still and not made up for it, and since when it does so now.
     stood_still: Duration,
     still_since: Option<Instant>,
-    /// What [`has_quota`] last said.
-    pub(super) has_quota: bool,
-    /// The clients' statements that have had a step, for as long as they are light.
+    /// What [`quota::ration`](super::quota::ration) last said.
+    pub(super) ration: f64,
+    /// When the foreground last began a step of a statement that has had more than a little.
+    last_turn_of_larger: Option<Instant>,
+    /// The clients' statements that have had a step, and may still be light.
     questions: Vec<Weak<Share>>,
-    /// How long the background's latest steps took, and their processor time.
-    took: Duration,
-    cpu: Duration,
 }
 
 #[derive(Debug)]
@@ -53,57 +50,57 @@ struct Step {
     started: Instant,
 }
 
-/// The cores that this thread may use just now, by its affinity and its control group.
-pub(crate) fn available() -> usize {
-    std::thread::available_parallelism().map_or(usize::MAX, usize::from)
-}
-
-/// Whether a control group leaves it `available` fewer cores than its affinity does.
-pub(super) fn has_quota(available: usize) -> bool {
-    let status = std::fs::read_to_string("/proc/thread-self/status").unwrap_or_default();
-    available < cores_in_affinity(&status)
-}
-
-fn cores_in_affinity(status: &str) -> usize {
-    let mask = status.lines().find_map(|line| line.strip_prefix("Cpus_allowed:"));
-    let digits = mask.unwrap_or_default().chars().filter_map(|it| it.to_digit(16));
-    digits.map(|it| it.count_ones() as usize).sum()
+pub(super) fn has_had_little(query: &Share) -> bool {
+    query.account.cpu() <= LIGHT
 }
 
 impl Cores {
     pub(super) fn new(count: usize) -> Cores {
-        let (steps, stood_still, still_since, questions, took, cpu) = Default::default();
-        let has_quota = has_quota(count);
-        Cores { count, steps, stood_still, still_since, has_quota, questions, took, cpu }
+        let (steps, stood_still, still_since, last_turn_of_larger, questions) = Default::default();
+        Cores {
+            count,
+            steps,
+            stood_still,
+            still_since,
+            ration: 1.0,
+            last_turn_of_larger,
+            questions,
+        }
     }
 
     fn is_rationed(&self) -> bool {
-        self.has_quota
-            && self.took > LATEST_STEPS / 10
-            && self.took > self.cpu.mul_f64(RATIONED_ABOVE)
+        self.ration < 1.0
     }
 
+    /// Whether even a job's first steps belong in the background. One of those may plan for long without a break, and
+    /// cannot be moved once a question has come.
+    pub(super) fn are_scarce(&mut self, now: Instant) -> bool {
+        self.is_rationed() || self.has_a_question(now)
+    }
+
+    /// Whether a client's light question is under way.
     fn has_a_question(&mut self, now: Instant) -> bool {
         let is_under_way = |it: Arc<Share>| {
             !it.unwanted.is_cancelled()
-                && it.is_light()
                 && now < it.account.opened() + QUESTION_LASTS
+                && it.is_light()
         };
-        self.questions.retain(|it| it.upgrade().is_some_and(is_under_way));
+        while self.questions.pop_if(|it| !it.upgrade().is_some_and(is_under_way)).is_some() {}
         !self.questions.is_empty()
     }
 
-    /// Whether a thread that has a task waiting may take it.
+    /// Whether there is a core for another step in that set. A flood of light statements leaves the larger ones of the
+    /// foreground a step now and then.
     pub(super) fn has_room(&mut self, is_background: bool, now: Instant) -> bool {
         let patience = if is_background { BACKGROUND_PATIENCE } else { FOREGROUND_PATIENCE };
-        let is_awaited = |it: &&Step| {
-            it.is_background == is_background
-                && now.duration_since(it.started) < patience
-                && (is_background || it.query.account.cpu() > LIGHT)
-        };
+        let is_recent = |at: Instant| now.duration_since(at) < patience.div_f64(self.ration);
+        let is_awaited = |it: &&Step| it.is_background == is_background && is_recent(it.started);
         let free = self.count.saturating_sub(self.steps.iter().filter(is_awaited).count());
-        if !is_background || free == 0 {
-            return free > 0;
+        if !is_background {
+            return free > 0 || !self.last_turn_of_larger.is_some_and(is_recent);
+        }
+        if free == 0 {
+            return false;
         }
         let goes_first = |it: &&Step| !it.is_background && !it.query.unwanted.is_cancelled();
         let is_free = self.steps.iter().filter(goes_first).count() < free
@@ -122,6 +119,9 @@ impl Cores {
             query.account.opened();
             self.questions.push(Arc::downgrade(&query));
         }
+        if !is_background && !has_had_little(&query) {
+            self.last_turn_of_larger = Some(started);
+        }
         self.steps.push(Step { query, is_background, started });
     }
 
@@ -136,8 +136,6 @@ impl Cores {
         let is_it = |it: &Step| it.started == started && Arc::ptr_eq(&it.query, query);
         let step = self.steps.iter().position(is_it).expect("it has begun");
         if self.steps.swap_remove(step).is_background {
-            let fade = if self.took > LATEST_STEPS { 2 } else { 1 };
-            (self.took, self.cpu) = (self.took / fade + took, self.cpu / fade + cpu);
             let has_run = if self.is_rationed() { took } else { cpu };
             self.stood_still = self.stood_still.saturating_sub(has_run);
         }
@@ -164,7 +162,6 @@ mod tests {
     async fn a_step_waits_for_a_core_unless_those_that_have_them_do_not_yield() {
         let (runner, start) = (runner(), now());
         let (permit, mut cores) = (having_had(&runner, 2 * LIGHT).await, Cores::new(2));
-        cores.begin(Arc::clone(&light(&runner).await.share), FOREGROUND, start);
         for (set, patience) in
             [(BACKGROUND, BACKGROUND_PATIENCE), (FOREGROUND, FOREGROUND_PATIENCE)]
         {
@@ -174,6 +171,27 @@ mod tests {
             }
             assert_eq!([STEP, patience].map(|it| cores.has_room(set, start + it)), [false, true]);
         }
+    }
+
+    #[tokio::test]
+    async fn beside_light_statements_a_larger_one_has_a_step_now_and_then_by_the_boards_own_time() {
+        let (runner, start) = (runner(), now());
+        let (small, large) = (light(&runner).await, having_had(&runner, 2 * LIGHT).await);
+        let steps_of_the_larger = |ration| {
+            let mut cores = Cores { ration, ..Cores::new(1) };
+            let takes_a_step = |at: &Instant| {
+                cores.begin(Arc::clone(&small.share), FOREGROUND, *at);
+                let has_room = cores.has_room(FOREGROUND, *at);
+                if has_room {
+                    cores.begin(Arc::clone(&large.share), FOREGROUND, *at);
+                    cores.end(&large.share, *at, STEP, STEP);
+                }
+                cores.end(&small.share, *at, STEP, STEP);
+                has_room
+            };
+            (0..100).map(|steps| start + STEP * steps).filter(takes_a_step).count()
+        };
+        assert_eq!([1.0, 0.25].map(steps_of_the_larger), [20, 5]);
     }
 
     #[tokio::test]
@@ -190,15 +208,13 @@ mod tests {
 
     #[tokio::test]
     async fn on_a_rationed_core_the_background_also_stands_still_between_the_steps_of_a_question() {
-        for (has_quota, slowness, has_room) in [(true, 1, true), (true, 4, false), (false, 4, true)]
-        {
-            let (runner, start, mut cores) =
-                (runner(), now(), Cores { has_quota, ..Cores::new(1) });
+        for (ration, has_room) in [(1.0, true), (0.25, false)] {
+            let (runner, start, mut cores) = (runner(), now(), Cores { ration, ..Cores::new(1) });
             let (account, scan) = (Account::of(User::named("client")), light(&runner).await);
             let question = runner.admit(Class::Light, &account).await.unwrap();
             for _ in 0..50 {
                 cores.begin(Arc::clone(&scan.share), BACKGROUND, start);
-                cores.end(&scan.share, start, STEP * slowness, STEP);
+                cores.end(&scan.share, start, STEP * 4, STEP);
             }
             assert!(cores.has_room(BACKGROUND, start));
             cores.begin(Arc::clone(&question.share), FOREGROUND, start);
@@ -206,13 +222,8 @@ mod tests {
             assert_eq!(cores.has_room(BACKGROUND, start), has_room);
             drop(question);
             assert!(cores.has_room(BACKGROUND, start));
+            assert_eq!(cores.are_scarce(start), ration < 1.0);
         }
-    }
-
-    #[test]
-    fn an_affinity_is_counted_from_its_mask() {
-        let status = "Name:\tquery\nCpus_allowed:\t01,00000f00\nCpus_allowed_list:\t8-11,32\n";
-        assert_eq!([status, ""].map(cores_in_affinity), [5, 0]);
     }
 
     #[tokio::test]

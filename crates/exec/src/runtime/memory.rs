@@ -31,6 +31,7 @@ use tokio_util::sync::CancellationToken;
 
 use super::admission::Place;
 use super::fast_path::FastPath;
+use super::pace::{self, Pace, process_cpu};
 use super::scheduler::Scheduler;
 use super::{Account, Class, Fitting, scheduler};
 use crate::error::{Error, ErrorKind};
@@ -98,7 +99,9 @@ const MIN_SPILL_BYTES: usize = 4 << 20;
 /// The room of operators that can spill, in a query's last attempt on the smallest node.
 const LEAST_SPILLING_BYTES: usize = 32 << 20;
 
-const SAMPLE_INTERVAL: Duration = Duration::from_millis(5);
+const SAMPLE_INTERVAL: Duration = pace::QUICKEST;
+/// With less room than this before a query is stopped, the watch is at its quickest. The node's other process may be growing.
+const LITTLE_ROOM_BYTES: usize = 64 << 20;
 const COUNT_CORES_EVERY: Duration = Duration::from_secs(1);
 const STOP_PAUSE: Duration = Duration::from_millis(250);
 const MAX_WIND_DOWN: Duration = Duration::from_secs(2);
@@ -401,12 +404,13 @@ impl Memory {
         // The least size since the last trim began. It must grow for another to be of use.
         let mut trimmed = 0;
         let mut cores_counted = self.env.now();
+        let (mut pace, mut pause) = (Pace::default(), SAMPLE_INTERVAL);
         loop {
             if self.env.since(cores_counted) > COUNT_CORES_EVERY {
                 threads.count_cores();
                 cores_counted = self.env.now();
             }
-            self.env.sleep(SAMPLE_INTERVAL).await;
+            self.env.sleep(pause).await;
             self.sample();
             threads.inspect_threads();
             threads.relieve_if_hogged();
@@ -420,8 +424,12 @@ impl Memory {
                 trimming = Some(Task::from(tokio::task::spawn_blocking(trim_heap)));
                 trimmed = percent;
             }
+            pause = pace.pause(self.env.now(), process_cpu());
             if idle {
                 self.share_made.notified().await;
+            }
+            if idle || percent + self.percent(LITTLE_ROOM_BYTES) >= STOP_AT_PERCENT {
+                (pace, pause) = (Pace::default(), SAMPLE_INTERVAL);
             }
         }
     }

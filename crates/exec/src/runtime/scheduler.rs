@@ -20,7 +20,7 @@ use std::cell::RefCell;
 use std::collections::VecDeque;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::pin::Pin;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Once};
 use std::task::{Context, Poll, Waker};
 use std::time::{Duration, Instant};
@@ -36,8 +36,9 @@ use tokio::task::coop;
 
 use super::account::{Account, now, thread_cpu};
 use super::admission::{FAST_PATH_PLACES, User};
-use super::cores::{self, Cores};
+use super::cores::{Cores, has_had_little};
 use super::memory::Share;
+use super::quota::{available_cores, ration};
 use super::threads::{Thread, Waste};
 
 /// How long a task keeps its thread, if it can stop.
@@ -48,7 +49,8 @@ const IDLE: Duration = Duration::from_millis(20);
 
 /// A query leaves the foreground once it has had every thread for this long.
 const FOREGROUND_TIME: Duration = Duration::from_millis(500);
-/// A job has had much more elsewhere, so its tasks leave once they have had one thread for this long.
+/// A job has had much more elsewhere, so its tasks leave once they have had one thread for this long. Most on a large
+/// swarm need less, so they also leave while the cores [are scarce](Cores::are_scarce).
 const FOREGROUND_TIME_OF_SCANS: Duration = Duration::from_millis(50);
 
 /// The background gets about a quarter of a core that the foreground also wants.
@@ -99,6 +101,8 @@ pub(super) struct Scheduler {
     pools: [Pool; 3],
     /// Locked after a pool, if both are.
     cores: Mutex<Cores>,
+    /// Whether they [were scarce](Cores::are_scarce) as the last step began. It can be read without their lock.
+    were_scarce: AtomicBool,
     fast_path_started: Once,
     all: Mutex<Vec<Member>>,
 }
@@ -157,7 +161,12 @@ impl Ready {
         if let Some(first) = self.brief.iter().position(is_new) {
             return self.brief.remove(first);
         }
-        let task = self.by_query.iter_mut().find(|queue| is_new(&queue[0]))?.pop_front();
+        self.take_of_query(self.by_query.iter().position(|queue| is_new(&queue[0]))?)
+    }
+
+    /// The next task of the query at this `place`.
+    fn take_of_query(&mut self, place: usize) -> Option<Runnable> {
+        let task = self.by_query[place].pop_front();
         self.by_query.retain(|queue| !queue.is_empty());
         task
     }
@@ -244,10 +253,12 @@ impl Scheduler {
             on_idle,
             thread_nanos,
             pools,
-            cores: Mutex::new(Cores::new(cores::available())),
+            cores: Mutex::new(Cores::new(1)),
+            were_scarce: AtomicBool::new(false),
             fast_path_started,
             all,
         });
+        scheduler.count_cores();
         for set in (0..threads).flat_map(|_| [Set::Foreground, Set::Background]) {
             scheduler.add_thread(set, None).inspect_err(|_| scheduler.close())?;
         }
@@ -320,10 +331,9 @@ impl Scheduler {
 
     /// The cores can change under a running process.
     pub(super) fn count_cores(&self) {
-        let count = cores::available();
-        let has_quota = cores::has_quota(count);
+        let counted = (available_cores(), ration());
         let mut cores = self.cores.lock();
-        (cores.count, cores.has_quota) = (count, has_quota);
+        (cores.count, cores.ration) = counted;
     }
 
     fn add_thread(self: &Arc<Self>, set: Set, until: Option<Instant>) -> io::Result<()> {
@@ -381,8 +391,9 @@ impl Scheduler {
     fn enqueue(&self, task: Runnable) {
         let Owner { query, thread_nanos } = task.metadata();
         let account = &query.account;
-        let is_long = self.is_long(account)
-            || account.traffic().is_of_a_scan() && account.cpu() > FOREGROUND_TIME_OF_SCANS;
+        let gives_way =
+            || account.cpu() > FOREGROUND_TIME_OF_SCANS || self.were_scarce.load(Relaxed);
+        let is_long = self.is_long(account) || account.traffic().is_of_a_scan() && gives_way();
         let pool = self.pool(match query.fast_path {
             Some(_) => Set::FastPath,
             None if is_long => Set::Background,
@@ -448,10 +459,19 @@ impl Scheduler {
     fn take(&self, set: Set, ready: &mut Ready) -> Option<Runnable> {
         ready.take_of_new_statement().or_else(|| ready.brief.pop_front()).or_else(|| {
             let first = self.whose_turn(set, ready)?;
-            let task = ready.by_query[first].pop_front();
-            ready.by_query.retain(|queue| !queue.is_empty());
-            task
+            ready.take_of_query(first)
         })
+    }
+
+    /// A task of the foreground that need not wait for a core.
+    fn take_light(&self, ready: &mut Ready) -> Option<Runnable> {
+        let is_light = |task: &Runnable| has_had_little(&task.metadata().query);
+        if let Some(first) = ready.brief.iter().position(is_light) {
+            return ready.brief.remove(first);
+        }
+        let light = ready.by_query.iter().enumerate().filter(|(_, queue)| is_light(&queue[0]));
+        let first = light.min_by_key(|(_, queue)| self.rank(Set::Foreground, query_of(queue)))?.0;
+        ready.take_of_query(first)
     }
 
     /// Waits for a task and a core, unless the scheduler is closed or the thread's time is up. Also says when
@@ -467,15 +487,21 @@ impl Scheduler {
             let may_wait = until.is_none() && set != Set::FastPath;
             let lacks_core =
                 may_wait && ready.has_tasks() && !cores.has_room(is_background, started);
-            if !lacks_core && let Some(task) = self.take(set, &mut ready) {
+            let task = match lacks_core {
+                false => self.take(set, &mut ready),
+                true if is_background => None,
+                true => self.take_light(&mut ready),
+            };
+            if let Some(task) = task {
                 cores.begin(Arc::clone(&task.metadata().query), is_background, started);
+                self.were_scarce.store(cores.are_scarce(started), Relaxed);
                 return Some((task, started));
             }
             if !is_background && !lacks_core && cores.holds_back_the_background() {
                 self.pool(Set::Background).has_work.notify_all();
             }
             drop(cores);
-            // The foreground is always woken, since nothing there waits for a light statement.
+            // The foreground is always woken, since a light statement waits for nothing there.
             ready.lacks_core = lacks_core && is_background;
             ready.threads_without_cores += u32::from(lacks_core);
             ready.idle_threads += 1;

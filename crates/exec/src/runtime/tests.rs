@@ -205,6 +205,22 @@ async fn a_question_that_has_only_waited_for_a_core_stays_in_the_foreground() {
 }
 
 #[tokio::test]
+async fn a_new_task_of_a_job_is_in_the_background_only_while_a_light_question_is_under_way() {
+    let runner = runner();
+    let (task, account) = (light(&runner).await, Account::of(User::named("client")));
+    task.account().traffic().forgo_allowance();
+    let thread_of = async |permit: &Permit| {
+        permit.run(async { Ok(std::thread::current().name().unwrap().to_owned()) }).await.unwrap()
+    };
+    assert_eq!(thread_of(&task).await, "query");
+    let question = runner.admit(Class::Light, &account).await.unwrap();
+    assert_eq!([thread_of(&question).await, thread_of(&task).await], ["query", "query-long"]);
+    drop(question);
+    thread_of(&task).await;
+    assert_eq!(thread_of(&task).await, "query");
+}
+
+#[tokio::test]
 async fn a_new_job_does_not_pass_a_question_that_has_just_come_to_the_background() {
     let runner = runner();
     let question = having_had(&runner, Duration::from_millis(501)).await;
