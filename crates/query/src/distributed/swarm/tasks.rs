@@ -170,6 +170,8 @@ impl Call for Prepare {
 
     async fn run(self, cx: Context) -> Result<(), Error> {
         let (resources, staged) = (cx.resources(), Arc::clone(&*self.0.get()?));
+        // It is a scan's work from here on, and gives way to questions as the tasks do.
+        cx.account().traffic().forgo_allowance();
         let permit = resources.runner.admit(Class::Light, cx.account()).await?;
         let context = resources.session(&permit).task_ctx();
         permit.run(async move { Ok(staged.prepare(&context).await?) }).await
