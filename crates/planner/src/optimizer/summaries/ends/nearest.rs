@@ -19,14 +19,19 @@ use datafusion::common::{Result, ScalarValue};
 use datafusion::execution::SessionState;
 use datafusion::logical_expr::{Expr, ident};
 
-use super::{LAST, MOST_GROUPS, SLACK, Search, SeriesTimes, from_rollups, key_name};
+use super::{LAST, MOST_GROUPS, Search, SeriesTimes, from_rollups, key_name};
 use crate::optimizer::Planning;
 use crate::optimizer::summaries::lineage::{TABLE, column_of_table, table_column};
 use crate::summary::Summarised;
 use crate::summary::packs::Indexes;
 
-/// How far apart the rows of a series are is judged by so many files.
+/// How far apart the rows of a series are is judged by so many files that have latest rows, among so many at the wanted end.
+/// A busy table's last dozen are often too short to have any.
 const FILES_SAMPLED: usize = 8;
+const NEAREST_FILES: usize = 64;
+/// The stretch has twice the wanted rows of an average series and so many more, since a few rows vary more than many.
+/// Each half minute of it can be another file to open.
+const SPARE_ROWS: u32 = 10;
 const MOST_ROWS_READ: usize = 1 << 16;
 /// Each group that has fallen silent adds a stretch to read.
 const MOST_SILENT: usize = 4;
@@ -107,18 +112,18 @@ impl Search {
         let files = files.iter().filter(|(_, outline)| outline.is_summarised);
         let mut files = Vec::from_iter(files.filter_map(|it| Some((it.1.span.as_ref()?, it.0))));
         let edge = |span: &Range<i64>| if self.ends.first { span.start } else { !span.end };
-        if files.len() > FILES_SAMPLED {
-            files.select_nth_unstable_by_key(FILES_SAMPLED, |(span, it)| (edge(span), &it.key));
-            files.truncate(FILES_SAMPLED);
+        if files.len() > NEAREST_FILES {
+            files.select_nth_unstable_by_key(NEAREST_FILES, |(span, it)| (edge(span), &it.key));
+            files.truncate(NEAREST_FILES);
         }
-        files.sort_by_key(|(span, _)| edge(span));
+        files.sort_by_key(|&(span, file)| (edge(span), &file.key));
         let gaps = files.iter().filter_map(|(span, file)| {
             let series = Summarised::file(file, table).ok()?.manifest.latest?.rows;
             Some(span.end.abs_diff(span.start) as f64 * series as f64 / file.rows as f64)
         });
-        let Some(gap_micros) = gaps.reduce(f64::min) else { return Ok(None) };
+        let Some(gap_micros) = gaps.take(FILES_SAMPLED).reduce(f64::min) else { return Ok(None) };
         let (span, micros) =
-            (files[0].0, (SLACK * f64::from(self.ends.rows + 1) * gap_micros) as i64);
+            (files[0].0, (f64::from(2 * self.ends.rows + SPARE_ROWS) * gap_micros) as i64);
         let stretch = match self.ends.first {
             true => i64::MIN..span.start.max(self.asked.start).saturating_add(micros),
             false => span.end.min(self.asked.end).saturating_sub(micros)..i64::MAX,
