@@ -348,6 +348,12 @@ impl Client {
         Ok(send(request).await?.json().await?)
     }
 
+    /// Writes line protocol whose times are in seconds.
+    pub async fn write_lines(&self, lines: Bytes) -> Result<(), ClientError> {
+        let request = self.request(reqwest::Method::POST, "/api/v2/write?precision=s");
+        send(request.body(lines)).await.map(drop)
+    }
+
     /// Writes a batch that has a key, on one node after another until its outcome is known.
     pub async fn write_patiently(&self, table: &str, batch: &Batch) -> Result<Ack, ClientError> {
         assert!(batch.key.is_some(), "only a batch with a key can be sent twice");

@@ -7,6 +7,7 @@
 mod keys;
 mod peer;
 mod report;
+mod rush;
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -59,6 +60,8 @@ pub enum Scenario {
     Keys,
     /// One node's memory for a million series, without a primary key and with one
     KeysSeries,
+    /// The writers send `--rate` keyed rows a second between them, on `rural-queued`
+    Rush,
 }
 
 /// The flags of `apiary-lab writes`.
@@ -70,7 +73,7 @@ pub struct WritesArgs {
     /// How many nodes there are, each with one writer
     #[arg(long, default_value_t = 300, value_parser = clap::value_parser!(u16).range(1..))]
     writers: u16,
-    /// In `keys`, the writers share so many nodes [default: one each]
+    /// In `keys` and `rush`, how many nodes there are [default: one for each writer]
     #[arg(long, value_parser = clap::value_parser!(u16).range(1..))]
     nodes: Option<u16>,
     /// The rows in a batch
@@ -82,6 +85,15 @@ pub struct WritesArgs {
     /// The time between a paced writer's batches
     #[arg(long, default_value = "5s", value_parser = humantime::parse_duration)]
     interval: Duration,
+    /// In `rush`, the rows a second of all writers together
+    #[arg(long, default_value_t = 50_000)]
+    rate: usize,
+    /// In `rush`, how many tables the rows are spread over. Several are written as line protocol
+    #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u16).range(1..))]
+    tables: u16,
+    /// In `rush`, how long the writers write before they are timed
+    #[arg(long, default_value = "30s", value_parser = humantime::parse_duration)]
+    warm_up: Duration,
     /// The time between kills
     #[arg(long, default_value = "15s", value_parser = humantime::parse_duration)]
     kill_every: Duration,
@@ -118,6 +130,7 @@ impl Scenario {
             Scenario::Rural | Scenario::Backlog | Scenario::BacklogSplit | Scenario::Keys => {
                 Profile::RURAL
             }
+            Scenario::Rush => Profile::RURAL_QUEUED,
             Scenario::Hostile => Profile::HOSTILE,
             _ => Profile::NEAR,
         }
@@ -143,6 +156,10 @@ pub async fn run(args: WritesArgs) -> Result<()> {
             }
             Scenario::KeysSeries => {
                 keys::of_many_series(&config).await?;
+                continue;
+            }
+            Scenario::Rush => {
+                rush::measure(config, &args).await?;
                 continue;
             }
             _ => measure(scenario, config, &args).await?,

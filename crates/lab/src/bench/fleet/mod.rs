@@ -8,7 +8,7 @@ pub(super) mod bill;
 pub(super) mod census;
 mod peak;
 pub(super) mod timeline;
-pub(super) mod traffic;
+pub(crate) mod traffic;
 
 use std::fmt::Display;
 use std::sync::Arc;

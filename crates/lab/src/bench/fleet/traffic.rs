@@ -26,7 +26,7 @@ pub(super) struct Recorder {
 }
 
 #[derive(Debug, Serialize)]
-pub(in crate::bench) struct Traffic {
+pub(crate) struct Traffic {
     pub(super) seconds: f64,
     nodes: usize,
     requests: u64,
@@ -106,7 +106,7 @@ impl Rates {
 }
 
 /// `key` with a star for each part that has a digit in it.
-pub(in crate::bench) fn kind_of(key: &str) -> String {
+pub(crate) fn kind_of(key: &str) -> String {
     let starred = |part| if str::contains(part, char::is_numeric) { "*" } else { part };
     key.split('/').map(starred).collect::<Vec<_>>().join("/")
 }
@@ -124,7 +124,7 @@ impl Busiest {
 
 impl Traffic {
     /// What so many `nodes` asked in the time that it `took`, without its busiest seconds.
-    pub(in crate::bench) fn of(counts: &Counts, took: Duration, nodes: usize) -> Traffic {
+    pub(crate) fn of(counts: &Counts, took: Duration, nodes: usize) -> Traffic {
         let class = |((verb, class), _): ((crate::Verb, String), _)| {
             let part = counts.only(|label| label.verb == verb && label.class == class);
             let total = part.total();
