@@ -37,6 +37,7 @@ pub use membership::fence::Closer;
 pub use membership::health::Unhealthy;
 pub use membership::lease::{Hold, Holding, Lease, LeaseLost, Urgency};
 pub use membership::member::Member;
+pub use membership::news::NewsMark;
 pub use membership::node::{NodeId, NodeState};
 pub use membership::roster::{FEWEST_ON_CALL, Node, Roster};
 pub use races::keep_racing;

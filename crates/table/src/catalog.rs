@@ -51,19 +51,19 @@ impl Catalog {
         if is_new { self.names().await } else { Ok(names) }
     }
 
-    /// Adds `name`, unless it is new and there are `most_names` already.
-    pub(crate) async fn enter(&self, name: &TableName, most_names: usize) -> Result<()> {
+    /// Adds `name`, unless it is new and there are `most_names` already. Says whether it was new.
+    pub(crate) async fn enter(&self, name: &TableName, most_names: usize) -> Result<bool> {
         loop {
             let (next, mut names) = self.read().await?;
             if !Arc::make_mut(&mut names).insert(name.clone()) {
-                return Ok(());
+                return Ok(false);
             }
             if names.len() > most_names {
                 let why = format!("a bucket can have at most {most_names} tables");
                 return Err(Error::InvalidDefinition(why));
             }
             if self.chain.claim(next, &names).await? == Claim::Won {
-                return Ok(self.chain.leave_hint(next).await?);
+                return Ok(self.chain.leave_hint(next).await.map(|()| true)?);
             }
         }
     }

@@ -395,20 +395,32 @@ impl Tables {
     pub(crate) async fn announce_creation(&self, table: &Table) {
         if table.ledger.known_floor() > Version(0) || Alert::name_in(&table.ledger.table).is_some()
         {
-            self.0.catalog.stir().await.ok();
+            self.stir_catalog().await;
         }
     }
 
     /// A view's ledger is seldom read, but a table may now take its name. If this fails upkeep finds out later.
     pub(crate) async fn announce_end_of_view(&self) {
+        self.stir_catalog().await;
+    }
+
+    async fn stir_catalog(&self) {
         self.0.catalog.stir().await.ok();
+        self.0.member.spread_news();
+    }
+
+    async fn add_to_catalog(&self, name: &TableName, most_names: usize) -> Result<()> {
+        if self.0.catalog.enter(name, most_names).await? {
+            self.0.member.spread_news();
+        }
+        Ok(())
     }
 
     /// Enters `name` in the catalog. Names stay there for good, but only tables that exist count
     /// against the limit. Telling which those are is slow, so it is done only once it matters, and a
     /// count that found no room holds for `full_for`.
     pub(crate) async fn enter(&self, name: &TableName, full_for: Duration) -> Result<()> {
-        let full = match self.0.catalog.enter(name, MOST_TABLES).await {
+        let full = match self.add_to_catalog(name, MOST_TABLES).await {
             Err(full @ Error::InvalidDefinition(_)) => full,
             outcome => return outcome,
         };
@@ -432,12 +444,12 @@ impl Tables {
             };
             most_names += usize::from(is_vacant?);
         }
-        self.0.catalog.enter(name, usize::MAX).await
+        self.add_to_catalog(name, usize::MAX).await
     }
 
     /// Gives `name` a ledger though it has no table. Returns false if the bucket has no room for the name.
     pub(crate) async fn begin_ledger(&self, name: &TableName) -> Result<bool> {
-        match self.0.catalog.enter(name, MOST_TABLES).await {
+        match self.add_to_catalog(name, MOST_TABLES).await {
             Err(Error::InvalidDefinition(_)) => return Ok(false),
             entered => entered?,
         }

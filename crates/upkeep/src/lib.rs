@@ -42,6 +42,8 @@ const TABLES_BEGUN_AT_ONCE: usize = 32;
 const FASTEST_CATALOG_POLL: Duration = Duration::from_secs(1);
 /// How long a new table can go unnoticed. At this rate, looking costs a node 4 cents a month.
 const SLOWEST_CATALOG_POLL: Duration = Duration::from_secs(30);
+/// A large swarm is told of a change, and looks this often in case the node that made it has died.
+const CATALOG_POLL_WITHOUT_NEWS: Duration = Duration::from_secs(10 * 60);
 
 /// This node's part in looking after the tables. It stops dead when dropped.
 #[derive(Debug)]
@@ -95,6 +97,7 @@ async fn follow_catalog(member: Member, tables: Tables, upkeep_tasks: Arc<[Arc<d
     let poll = async {
         let (mut known, mut changed) = (Arc::default(), env.now());
         loop {
+            let mut mark = member.news_mark();
             match tables.names().await {
                 Ok(names) if Arc::ptr_eq(&names, &known) => {}
                 Ok(names) => {
@@ -102,11 +105,18 @@ async fn follow_catalog(member: Member, tables: Tables, upkeep_tasks: Arc<[Arc<d
                     catalog_changes.change(|changes| *changes += 1);
                     (known, changed) = (names, env.now());
                 }
-                Err(error) => tracing::debug!(%error, "cannot read the catalog"),
+                Err(error) => {
+                    tracing::debug!(%error, "cannot read the catalog");
+                    mark = None;
+                }
             }
             // Every node makes this poll, so it slows down much sooner than an upkeep owner's.
             let pause = (env.since(changed) / 3).clamp(FASTEST_CATALOG_POLL, SLOWEST_CATALOG_POLL);
             env.sleep(env.jitter(pause)).await;
+            if let Some(mark) = mark {
+                env.timeout(env.jitter(CATALOG_POLL_WITHOUT_NEWS), member.until_news_since(mark))
+                    .await;
+            }
         }
     };
     let pass_on_wins = async {

@@ -304,6 +304,7 @@ impl UpkeepOwner {
     ) -> Option<Version> {
         let (bucket, key) = (self.member.bucket(), self.report_key());
         let (mut reported, mut still, mut live_at) = (None, None, None);
+        let mut has_just_reported = false;
         loop {
             self.env().sleep(REPORT_EVERY).await;
             let (by, is_first) = (self.member.lease().node(), self.place() == 0);
@@ -323,7 +324,7 @@ impl UpkeepOwner {
                     };
                     (*head, head.filter(settled), upkeep_tasks.contains(&Standing::Failing))
                 });
-            still.take_if(|(version, _)| *version != head);
+            let has_moved = still.take_if(|(version, _)| *version != head).is_some();
             let (_, since) = *still.get_or_insert((head, self.env().now()));
             let mut is_gone = false;
             // Only a ledger that has been trimmed stirs the catalog when it is used again.
@@ -342,6 +343,10 @@ impl UpkeepOwner {
             if is_gone {
                 Box::pin(self.tables.delete_wake_hints(&self.table)).await.ok();
             }
+            // On a table that is written all the time, every other report is enough to come between two looks.
+            if std::mem::take(&mut has_just_reported) && has_moved && is_first {
+                continue;
+            }
             // A node that cannot do the work keeps quiet, so that another will try. So does one that
             // has found no ledger.
             if !is_failing
@@ -351,6 +356,7 @@ impl UpkeepOwner {
                 let report =
                     Report { by, nonce: self.env().random_u64(), settled_at, head, is_gone };
                 reported = Box::pin(bucket.put_hint(&key, &report)).await.ok().and(settled_at);
+                has_just_reported = true;
             }
             if (is_gone || !is_first) && reported.is_some() {
                 return reported.filter(|_| is_gone);

@@ -221,9 +221,11 @@ impl Board {
 
     /// Keeps the swarm from being [dormant](dormancy). The sign to wake is an entry that changes nothing.
     pub(super) async fn keep_swarm_awake(&self) -> Result<()> {
-        if !self.dormancy.renew().await? {
-            return Ok(());
-        }
+        if self.dormancy.renew().await? { self.stir().await } else { Ok(()) }
+    }
+
+    /// Makes sure that the board gains an entry, which need change nothing.
+    pub(super) async fn stir(&self) -> Result<()> {
         let _writing = self.writing.lock().await;
         self.refresh().await?;
         let (next, postings) = self.known.read(|known| (known.next, known.postings.clone()));
@@ -434,6 +436,7 @@ impl Board {
         self.known.change(|known| {
             known.current_at = known.current_at.max(Some(at));
             known.followed_since = Some(followed_since);
+            self.member.note_board(known.next, !known.postings.is_empty());
         });
     }
 

@@ -110,7 +110,8 @@ impl Worker {
         });
         let running = worker.clone();
         let background = worker.bucket().spawn(async move {
-            tokio::join!(biased; running.board.follow(), running.take_up_jobs());
+            let spread_news = running.member.keep_spreading_news(|| running.board.stir());
+            tokio::join!(biased; running.board.follow(), running.take_up_jobs(), spread_news);
         });
         let stop = worker.stopped.clone().drop_guard();
         (worker, (background, stop))

@@ -69,6 +69,11 @@ pub(crate) trait Watcher: Sync {
     fn expects_work(&self) -> bool {
         true
     }
+
+    /// Whether it may have been given any since this was last asked.
+    fn may_have_begun_work(&self) -> bool {
+        true
+    }
 }
 
 impl Watcher for () {}
@@ -351,6 +356,10 @@ impl Fencer {
                 false => fence_at.min(env.now() + pause.max(self.bucket.slow_poll())),
             };
             env.sleep_until(due).await;
+            if env.now() < expected && !watcher.may_have_begun_work() {
+                looked_at = env.now();
+                continue;
+            }
             let read = chain.read(next).map_ok(|entry| Some((next, entry?)));
             let newer = match is_behind {
                 // The watchers of a node that may rest give up quickly and back off too, so that

@@ -17,6 +17,7 @@ use crate::jobs::garbage::PastJobs;
 use crate::membership::boards::{self, KnownBoards};
 use crate::membership::fence::{Fencer, Watcher};
 use crate::membership::lease::{Beat, Holder};
+use crate::membership::news::{self, News, NewsMark};
 use crate::membership::pace;
 use crate::membership::pin::{self, PinCloser};
 use crate::membership::roster::RosterChain;
@@ -61,6 +62,7 @@ struct Shared {
     roster: RosterChain,
     fencer: Fencer,
     overdue: Watched<BTreeSet<NodeId>>,
+    news: News,
     meter: Meter,
     last_bill: tokio::sync::Mutex<Option<(Moment, Bill)>>,
     past_jobs: tokio::sync::Mutex<PastJobs>,
@@ -96,6 +98,7 @@ impl Member {
             fencer: Fencer::new(bucket.clone(), floors.clone()),
             floors,
             overdue: Default::default(),
+            news: News::default(),
             meter: Meter::new(bucket.clone()),
             last_bill: Default::default(),
             past_jobs: Default::default(),
@@ -231,6 +234,10 @@ impl Member {
     pub async fn until_settings_floor_above(&self, slot: Slot) {
         let is_above = |floor: &SettingsFloor| floor.slot > slot;
         self.shared.floors.settings.until(|floor| floor.filter(is_above)).await;
+    }
+
+    pub(super) fn news(&self) -> &News {
+        &self.shared.news
     }
 
     pub(super) fn known_boards(&self) -> &tokio::sync::Mutex<KnownBoards> {
@@ -479,7 +486,8 @@ impl Shared {
 
     /// Watches `node` to the end of its lease, and tells the roster.
     async fn bury(self: Arc<Self>, node: Node) {
-        let state = self.fencer.watch(node.id, &Neighbour { of: &self, id: node.id }).await;
+        let neighbour = Neighbour { of: &self, id: node.id, looked_at: Mutex::default() };
+        let state = self.fencer.watch(node.id, &neighbour).await;
         if self.has_board.load(Ordering::Relaxed) {
             // This watch is dropped as soon as the roster has the news.
             let (this, id) = (self.clone(), node.id);
@@ -500,6 +508,7 @@ impl Shared {
 struct Neighbour<'a> {
     of: &'a Shared,
     id: NodeId,
+    looked_at: Mutex<Option<NewsMark>>,
 }
 
 impl Watcher for Neighbour<'_> {
@@ -511,5 +520,10 @@ impl Watcher for Neighbour<'_> {
 
     fn expects_work(&self) -> bool {
         !self.of.roster.cached().is_off_call(self.id)
+    }
+
+    fn may_have_begun_work(&self) -> bool {
+        let now = self.of.news.mark_among(self.of.roster.cached().alive().count());
+        news::may_have_had_jobs(std::mem::replace(&mut self.looked_at.lock(), now), now)
     }
 }

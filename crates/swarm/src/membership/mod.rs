@@ -6,6 +6,7 @@ pub(crate) mod fence;
 pub(crate) mod health;
 pub(crate) mod lease;
 pub(crate) mod member;
+pub(crate) mod news;
 pub(crate) mod node;
 pub(crate) mod pace;
 pub(crate) mod pin;

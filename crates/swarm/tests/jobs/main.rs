@@ -7,6 +7,7 @@ mod costs;
 mod disks;
 mod faults;
 mod garbage;
+mod news;
 mod on_call;
 mod overload;
 mod parts;

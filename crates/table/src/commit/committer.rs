@@ -49,6 +49,8 @@ const CROWD: usize = 32;
 const COMMIT_REQUESTS_PER_VERSION: f64 = 4.0;
 const STEADY_PACE: RangeInclusive<Duration> =
     Duration::from_millis(400)..=Duration::from_millis(600);
+/// Writes take about half a second longer beside scans. Without any, half of that is spent on fewer versions.
+const CALM_AFTER: Duration = Duration::from_secs(20);
 /// Early copies of a version's two PUTs cost about one more, which so many writers can afford between them.
 const WORTH_PRESSING: usize = 8;
 /// Commit requests that one listing showed are read side by side. The last is waited for only this long.
@@ -185,14 +187,18 @@ impl Committer<'_> {
             bucket.round_trip() * 10 + SLOWEST_PACE
         };
         let mut deadline = env.now() + idle_limit;
-        let (mut weight, mut paced) = (Weight::default(), None);
+        let (mut weight, mut paced, mut listed) = (Weight::default(), None, None);
         self.waiting.iter().for_each(|found| weight.add(found));
         while weight.load_bytes < self.load_bytes && weight.checks_bytes < MOST_CHECKS_BYTES {
             if self.waiting.len() >= CROWD || self.left_over > 0 {
                 deadline = env.now();
             } else if !self.waiting.is_empty() {
-                let (earliest, latest) = *paced.get_or_insert_with(|| self.pace());
-                deadline = if self.queue_poller.expects_more() { latest } else { earliest };
+                let listed = *listed.get_or_insert_with(|| self.queue_poller.next_bundles());
+                let is_alone = self.waiting.iter().all(|found| self.is_own_part(found));
+                deadline = listed.filter(|_| is_alone).unwrap_or_else(|| {
+                    let (earliest, latest) = *paced.get_or_insert_with(|| self.pace());
+                    if self.queue_poller.expects_more() { latest } else { earliest }
+                });
             }
             if let Some(departure) = &self.departure {
                 // Only the winner of a version looks for the others' fences, so that version may be empty.
@@ -223,6 +229,11 @@ impl Committer<'_> {
         !self.waiting.is_empty() || self.sealing.is_some() || self.departure.is_some()
     }
 
+    /// Whether it is of this node's own bundle, and so waits to share a version with those that the next listing shows.
+    fn is_own_part(&self, found: &QueuedRequest) -> bool {
+        found.node == self.context.lease.node() && found.commit_request.outlook().is_bundled
+    }
+
     /// The earliest and the latest time for the next version, whose first commit request has just come.
     fn pace(&self) -> (Moment, Moment) {
         let (bucket, traffic) = (&self.context.ledger.bucket, self.queue_poller.traffic());
@@ -231,10 +242,15 @@ impl Committer<'_> {
             match traffic.awake > FEW_WRITE_QUEUES && !traffic.is_any_busy && !is_near(bucket) {
                 // Their listing sets the pace.
                 true if traffic.bundled * 2 > traffic.awake => *STEADY_PACE.start(),
-                true => Duration::from_secs_f64(
-                    COMMIT_REQUESTS_PER_VERSION / traffic.commit_requests_per_second,
-                )
-                .clamp(*STEADY_PACE.start(), *STEADY_PACE.end()),
+                true => {
+                    let pace = COMMIT_REQUESTS_PER_VERSION / traffic.commit_requests_per_second;
+                    let pace = Duration::from_secs_f64(pace)
+                        .clamp(*STEADY_PACE.start(), *STEADY_PACE.end());
+                    let tables = self.context.common.tables.upgrade();
+                    let is_calm =
+                        tables.is_some_and(|it| it.member().has_had_no_jobs_for(CALM_AFTER));
+                    if is_calm { pace + super::knob_ms("calm", 250.0) } else { pace }
+                }
                 false => SLOWEST_PACE.min(PACE_PER_WRITE_QUEUE * others),
             };
         let earliest = self.last_round.map_or(now, |last| last + pace);

@@ -10,8 +10,8 @@ use apiary_swarm::{Hold, LeaseLost, NodeId};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, OwnedSemaphorePermit, oneshot};
 
-use super::bundle::SLOWEST_LISTING;
 use super::bundle::sender::Bundle;
+use super::bundle::timetable::Timetable;
 use super::commit_request::CommitRequest;
 use super::congestion::Congestion;
 use super::draft::QueuedRequest;
@@ -34,6 +34,8 @@ const READ_SPARINGLY: u64 = 6;
 const TRUST_FORECAST: u64 = 12;
 /// A write that has waited this long is at risk of taking two seconds.
 const LATE_AFTER: Duration = Duration::from_secs(1);
+/// Where versions are further apart than this, no scan is filling the links, and writes are late only later.
+const USUAL_GAP: Duration = Duration::from_millis(600);
 const PRESS_FOR: Duration = Duration::from_secs(1);
 /// A writer leaves room in each compact header for half as many commit results again as the fullest recent version
 /// had, and at least for this many. That estimate falls by a quarter for each version that it reads.
@@ -69,6 +71,8 @@ pub(crate) struct Outstanding {
     pub(crate) landed_at: Option<Moment>,
     /// The bundle in which it has landed, if any, and a channel that closes when it is answered.
     pub(crate) bundled: Option<(Arc<Bundle>, oneshot::Sender<()>)>,
+    /// When it is likely to be listed, if it is meant for a bundle.
+    pub(crate) timetable: Option<Timetable>,
     pub(crate) table_when_sent: Option<Option<Arc<Definition>>>,
     /// The first commit request of a write queue has a pin, which keeps the watermark from passing
     /// its base version.
@@ -93,6 +97,8 @@ struct Due {
     earliest_head_hint: Moment,
     /// `None` if the store is far away, since its round trips then vary too much to tell.
     latest: Option<Moment>,
+    /// If the time of its version is known, no reading before then would find that.
+    first_read: Option<Moment>,
     /// From then on its reads are [pressing](Bucket::pressing).
     late: Moment,
 }
@@ -199,7 +205,14 @@ impl Follower<'_> {
         let Context { ledger, unanswered, .. } = self.context;
         let (env, due) = (ledger.bucket.env(), self.commit_result_due());
         let forecast = self.forecast.next_read(ledger.bucket.agreed_time_ms());
+        let first_read = due.and_then(|due| due.first_read);
         let expected = match (due.map(|due| due.latest), forecast) {
+            _ if first_read.is_some() && self.streak < READ_SPARINGLY => {
+                if let Some(at) = first_read.filter(|_| !self.context.is_committer()) {
+                    env.sleep_until(at).await;
+                }
+                self.streak.min(2)
+            }
             (Some(None), Some((wait, count))) if self.streak < TRUST_FORECAST => {
                 if !self.context.is_committer() {
                     env.sleep(wait).await;
@@ -243,6 +256,13 @@ impl Follower<'_> {
         if !self.head_hint.has_many_write_queues() {
             return ledger.read(from, most).await;
         }
+        // Clients that write as fast as they are answered fall into step, so any version may have all of them.
+        let is_busy = |it: &Outstanding| it.polling_rate == PollingRate::Busy;
+        if unanswered.commit_requests.lock().front().is_some_and(is_busy)
+            && super::knob("busy", 0.0) > 0.0
+        {
+            *expected = self.head_hint.write_queues.len().max(*expected);
+        }
         let entries = ledger
             .read_compact_headers(&bucket, (from, most), lease.node(), *expected, reads_on)
             .await?;
@@ -261,21 +281,34 @@ impl Follower<'_> {
             self.head_hint.has_many_write_queues() && it.polling_rate == PollingRate::Steady
         })?;
         let after = |round_trips| commit_request.sent_at + bucket.round_trip() * round_trips;
-        // A bundle first waits to be listed.
-        let is_bundled = commit_request.bundled.is_some();
-        let listed_within = if is_bundled { SLOWEST_LISTING } else { Duration::ZERO };
-        let late = after(5).max(commit_request.sent_at + LATE_AFTER) + listed_within;
-        Some(match is_near(bucket) {
-            true => Due {
+        let (round_trip, timetable) = (bucket.round_trip(), commit_request.timetable);
+        let slower_pace = self.forecast.gap().unwrap_or_default().saturating_sub(USUAL_GAP);
+        let waits_for = timetable.map_or(slower_pace, |it| it.period(bucket));
+        let late = after(5).max(commit_request.sent_at + LATE_AFTER) + waits_for;
+        let due = Due { earliest_head_hint: after(3), first_read: None, latest: None, late };
+        Some(match timetable {
+            _ if is_near(bucket) => Due {
                 earliest_head_hint: after(5),
                 latest: Some(after(5) + list_every(bucket)),
-                late,
+                ..due
             },
-            false => Due {
-                earliest_head_hint: after(if is_bundled { 6 } else { 3 }),
-                latest: None,
-                late,
-            },
+            None => due,
+            Some(timetable) => {
+                // A bundle may just catch a listing, but only one after it has landed is sure to show it.
+                let earliest = timetable
+                    .listing_after(bucket, commit_request.sent_at.earlier_by(round_trip / 2));
+                let landed_at = commit_request.landed_at.unwrap_or(bucket.env().now());
+                let surely = timetable.listing_after(
+                    bucket,
+                    landed_at.earlier_by(round_trip.mul_f64(super::knob("early", 0.5))),
+                );
+                Due {
+                    earliest_head_hint: earliest + round_trip.mul_f64(super::knob("hint_b", 3.0)),
+                    first_read: Some(surely + round_trip.mul_f64(super::knob("read_b", 5.5))),
+                    late: late.max(surely + round_trip.mul_f64(super::knob("late_b", 8.0))),
+                    ..due
+                }
+            }
         })
     }
 

@@ -63,10 +63,15 @@ impl Forecast {
                 Some(lag_ms.map_or(between_ms, |it| it / 4 * 3 + between_ms / 4))
             }
             (_, Some(lag_ms)) if since_stamp(asked_ms) < lag_ms + 4 * SOONER_MS => {
-                Some(lag_ms - SOONER_MS)
+                Some(lag_ms - super::knob("sooner", 15.0) as i64)
             }
             (_, lag_ms) => lag_ms,
         };
+    }
+
+    /// The usual time between versions, once it has seen enough.
+    pub(super) fn gap(&self) -> Option<Duration> {
+        self.gap_ms.map(|it| Duration::from_millis(it as u64))
     }
 
     /// How long to wait before asking, and for how many versions. `None` until it has seen enough.

@@ -26,7 +26,6 @@ use futures::stream::FuturesOrdered;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, mpsc};
 
-use super::bundle::SLOWEST_LISTING;
 use super::bundle::reader::{BundleReader, Recipient, Subscription};
 use super::cadence;
 use super::commit_request::{CommitRequest, Outlook};
@@ -42,6 +41,8 @@ const DOUBT_FOR: Duration = Duration::from_secs(30);
 const SPOT_CHECK_EVERY: Duration = Duration::from_secs(15);
 /// Between listings, while most commit requests come when they are due.
 const LIST_FOR_STRAYS_EVERY: Duration = Duration::from_secs(1);
+/// While most write queues are written in bundles, the rest need be found no sooner than those.
+const PROBE_BESIDE_BUNDLES_EVERY: Duration = Duration::from_millis(900);
 /// Stands for the gap of a write queue that has had only one commit request.
 const USUAL_GAP: Duration = Duration::from_secs(5);
 const MOST_READ_AHEAD: u64 = 8;
@@ -203,6 +204,12 @@ impl QueuePoller {
         self.write_queues.traffic()
     }
 
+    /// When the next listing of bundles should have been read, if most write queues are written in those.
+    pub(crate) fn next_bundles(&self) -> Option<Moment> {
+        let is_mostly_bundled = self.shared.listing.lock().is_mostly_bundled;
+        self.subscription.get().filter(|_| is_mostly_bundled)?.next_due()
+    }
+
     /// Whether some commit request is known to be in its write queue, and is still being read.
     pub(crate) fn expects_more(&self) -> bool {
         let is_expected = |clues: &Clues| clues.next < clues.filled_below;
@@ -282,7 +289,7 @@ impl WriteQueues {
                 let is_mostly_bundled = bundled > FEW_WRITE_QUEUES.max(awake / 4 * 3);
                 self.shared.listing.lock().is_mostly_bundled = is_mostly_bundled;
                 let pause = if is_mostly_bundled {
-                    SLOWEST_LISTING / 2
+                    PROBE_BESIDE_BUNDLES_EVERY / 2
                 } else if is_listed {
                     polling_rate::list_every(bucket)
                 } else {
@@ -495,7 +502,7 @@ impl Shared {
         let Listing { relied_on: is_listed, is_mostly_bundled, .. } = *self.listing.lock();
         let routine = env.jitter(match is_listed {
             true => SPOT_CHECK_EVERY,
-            false if is_mostly_bundled => SLOWEST_LISTING,
+            false if is_mostly_bundled => PROBE_BESIDE_BUNDLES_EVERY,
             false => probe_interval(&self.bucket),
         });
         Some(match clues.awaited(now) {

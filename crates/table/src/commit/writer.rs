@@ -358,7 +358,8 @@ impl Context {
                 cadence.note(now);
             }
             let due = cadence.next_due().filter(|&due| due > now);
-            let has_company = self.common.bundle_sender.note(&self.ledger.table, now, due);
+            let timetable = self.common.bundle_sender.note(&self.ledger.table, now, due);
+            let has_company = timetable.is_some();
             let outlook = Outlook {
                 due_ms: due.map(|due| bucket.agreed_time_ms() + (due - now).as_millis() as i64),
                 is_bundled: has_company,
@@ -385,6 +386,7 @@ impl Context {
                 sent_at: now,
                 landed_at: None,
                 bundled: None,
+                timetable: timetable.filter(|_| may_bundle),
                 table_when_sent: None,
                 _pin: pin,
             });

@@ -4,11 +4,11 @@
 //! `median` (of a request, in ms), `seconds` and `seed`.
 #![allow(clippy::unwrap_used, reason = "helpers of tests")]
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use apiary_bucket::sim::{Profile, SimStore, Site};
+use apiary_bucket::sim::{Event, Profile, SimStore, Site};
 use apiary_bucket::{Usage, Verb};
 use apiary_table::{Append, Error, IdempotencyKey};
 use futures::future::join_all;
@@ -50,6 +50,7 @@ fn kind_of(key: &str) -> String {
         ["tables", _, "data", ..] => "data".into(),
         ["tables", _, "_delta_log", name] if name.ends_with(".json") => "versions".into(),
         ["hints", _, name, ..] => format!("hints/{}", name.trim_end_matches(char::is_numeric)),
+        ["tables", _, "_delta_log", ..] => "checkpoints".into(),
         ["floors", "_swarm", ..] => "floors/_swarm".into(),
         [first, ..] => first.into(),
         [] => unreachable!("a split has one part at least"),
@@ -64,11 +65,25 @@ impl Farm {
         let (env, counts) = (store.env(), Arc::new(Mutex::new(BTreeMap::<_, u64>::new())));
         let sheds =
             Vec::from_iter((0..SHEDS).map(|_| Site::new(100.0, 15.0, Duration::from_millis(250))));
+        let written = Arc::new(Mutex::new(BTreeSet::new()));
+        let seen = written.clone();
+        store.set_witness(move |event| {
+            if let Event::Wrote(key, _) = event
+                && kind_of(key) == "versions"
+            {
+                seen.lock().insert(key.to_owned());
+            }
+        });
         let start = async |shed| {
+            let written = written.clone();
             let (mut node, counts) = (Node::with_memory(store, None, 576 << 20), counts.clone());
             node.link.join(shed);
             node.link.refuse(move |verb, key| {
-                *counts.lock().entry((verb, kind_of(key))).or_default() += 1;
+                let mut kind = kind_of(key);
+                if verb == Verb::Get && kind == "versions" && !written.lock().contains(key) {
+                    kind += " that are not there yet";
+                }
+                *counts.lock().entry((verb, kind)).or_default() += 1;
                 false
             });
             node.member.joined().await;
@@ -171,4 +186,60 @@ async fn a_table_with_forty_gateways_is_cheap_and_its_writes_are_quick() {
 async fn ten_tables_cost_less_than_half_of_ten_times_one() {
     let month = Farm { tables: 10, seconds: 60, ..GATEWAYS }.month().await;
     assert!(month.dollars < 1_500.0 && month.p99 < seconds(3));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_large_swarm_seldom_reads_the_catalog_and_still_hears_of_a_new_table_at_once() {
+    let store = SimStore::new(1, Profile::near());
+    let reads = Arc::new(Mutex::new(0));
+    let start = async |_| {
+        let (mut node, reads) = (Node::with_heartbeat(&store, None), reads.clone());
+        node.link.refuse(move |_, key| {
+            *reads.lock() += usize::from(key.starts_with("catalog/"));
+            false
+        });
+        node.member.joined().await;
+        node.begin_upkeep();
+        node
+    };
+    let nodes = join_all((0..170).map(start)).await;
+    sleep(seconds(120)).await;
+    *reads.lock() = 0;
+    sleep(seconds(180)).await;
+    assert!(*reads.lock() < nodes.len(), "{reads:?}");
+
+    let schema = rows_at(0..0, Some).schema();
+    nodes[0].tables.create(&name(0), &schema, &BTreeMap::new(), None).await.unwrap();
+    sleep(seconds(5)).await;
+    assert!(nodes.iter().all(|node| node.tables.known_names().contains(&name(0))));
+}
+
+#[tokio::test(start_paused = true)]
+async fn temp_closed() {
+    let (store, nodes) = crate::farm::farm(1, Profile::near(), 300, SENSOR_DATA).await;
+    let env = store.env();
+    let began = env.now();
+    let before = store.usage();
+    let w = async |(i, node): (usize, &Node)| {
+        let mut waits = vec![];
+        let mut n = 0;
+        while env.since(began) < seconds(14) {
+            let (t, first) = (env.now(), (n * 300 + i as i64) * 100);
+            n += 1;
+            node.write(&rows_at(first..first + 100, |id| Some(SPRING + id))).await;
+            if t - began > seconds(5) {
+                waits.push(env.since(t));
+            }
+        }
+        waits
+    };
+    let mut waits = join_all(nodes.iter().enumerate().map(w)).await.concat();
+    waits.sort();
+    println!(
+        "{} a second, {:?} {:?} {:?}",
+        waits.len() / 9,
+        waits[waits.len() / 2],
+        waits[waits.len() * 99 / 100],
+        store.usage() - before
+    );
 }

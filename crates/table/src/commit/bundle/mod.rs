@@ -16,17 +16,13 @@
 
 pub(super) mod reader;
 pub(super) mod sender;
-
-use std::time::Duration;
+pub(super) mod timetable;
 
 use apiary_bucket::{Slot, checksum};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::TableName;
-
-/// The longest time between two listings of the bundles.
-pub(super) const SLOWEST_LISTING: Duration = Duration::from_millis(900);
 
 /// One commit request, as it would be stored in its slot.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]

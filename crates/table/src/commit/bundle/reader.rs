@@ -1,26 +1,26 @@
 //! Finding bundles, for all the tables for which one node commits.
 //!
-//! The parts that one listing shows are handed out together, so each table makes one version of them. A version costs
-//! two PUTs, and so the more tables the bundles have, the further apart are the listings.
+//! The parts that one listing shows are handed out together, so each table makes one version of them.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use apiary_bucket::{Bucket, Slot, Task};
+use apiary_bucket::{Bucket, Moment, Slot, Task};
 use apiary_swarm::{BUNDLES, NodeId, parse_bundle_key};
 use bytes::Bytes;
 use futures::future::join_all;
 use parking_lot::Mutex;
 
-use super::{Part, SLOWEST_LISTING, decode};
+use super::timetable::Timetable;
+use super::{Part, decode};
 use crate::TableName;
-use crate::commit::polling_rate::{is_near, list_every};
 
-const PAUSE_PER_TABLE: Duration = Duration::from_millis(50);
-/// Leaves a write under a second.
-const SLOWEST_LISTING_IF_NEAR: Duration = Duration::from_millis(550);
+/// The other parts of a listing wait for a slow read of a bundle only this long. It is tried again after the next.
+const LONGEST_READ: Duration = Duration::from_millis(1_800);
+/// A listing and the slowest of its reads.
+const ROUND_TRIPS_TO_READ: u32 = 5;
 /// Bounds the memory for a backlog. The rest are read after the next listing.
 const MOST_BYTES_AT_ONCE: u64 = 8 << 20;
 
@@ -41,7 +41,15 @@ pub(crate) struct BundleReader(Mutex<Weak<Subscription>>);
 
 pub(crate) struct Subscription {
     recipients: Arc<Recipients>,
+    next_due: Arc<Mutex<Option<Moment>>>,
     _reading: Task<()>,
+}
+
+impl Subscription {
+    /// When the parts that the next listing shows should have been handed out.
+    pub(crate) fn next_due(&self) -> Option<Moment> {
+        *self.next_due.lock()
+    }
 }
 
 impl fmt::Debug for Subscription {
@@ -59,9 +67,10 @@ impl BundleReader {
     ) -> Arc<Subscription> {
         let mut shared = self.0.lock();
         let subscription = shared.upgrade().unwrap_or_else(|| {
-            let recipients = Arc::<Recipients>::default();
-            let _reading = bucket.spawn(keep_reading(bucket.clone(), recipients.clone()));
-            Arc::new(Subscription { recipients, _reading })
+            let (recipients, next_due) = (Arc::<Recipients>::default(), Arc::<Mutex<_>>::default());
+            let _reading =
+                bucket.spawn(keep_reading(bucket.clone(), recipients.clone(), next_due.clone()));
+            Arc::new(Subscription { recipients, next_due, _reading })
         });
         subscription.recipients.lock().insert(table, recipient);
         *shared = Arc::downgrade(&subscription);
@@ -69,7 +78,11 @@ impl BundleReader {
     }
 }
 
-async fn keep_reading(bucket: Bucket, recipients: Arc<Recipients>) {
+async fn keep_reading(
+    bucket: Bucket,
+    recipients: Arc<Recipients>,
+    next_due: Arc<Mutex<Option<Moment>>>,
+) {
     let (env, mut seen, mut served) = (bucket.env(), BTreeSet::new(), BTreeSet::new());
     let mut table_count = 0;
     loop {
@@ -96,9 +109,9 @@ async fn keep_reading(bucket: Bucket, recipients: Arc<Recipients>) {
                 }
             }
         }
-        let slowest = if is_near(&bucket) { SLOWEST_LISTING_IF_NEAR } else { SLOWEST_LISTING };
-        let pause = slowest.min(list_every(&bucket) + PAUSE_PER_TABLE * table_count as u32);
-        env.sleep_until(began + pause.max(bucket.slow_poll())).await;
+        let next = Timetable { tables: table_count }.next_listing(&bucket, began);
+        *next_due.lock() = Some(next + bucket.round_trip() * ROUND_TRIPS_TO_READ);
+        env.sleep_until(next.max(began + bucket.slow_poll())).await;
     }
 }
 
@@ -116,7 +129,7 @@ async fn read_new(bucket: &Bucket, seen: &mut BTreeSet<String>) -> Vec<(NodeId, 
         let node = parse_bundle_key(&line.key)?;
         Some(async move {
             let read = bucket.get_range(&line.key, 0..line.size_bytes.min(MOST_BYTES_AT_ONCE));
-            let bundle = bucket.env().timeout(SLOWEST_LISTING * 2, read).await?.ok()??;
+            let bundle = bucket.env().timeout(LONGEST_READ, read).await?.ok()??;
             Some((node, decode(&line.key, &bundle.bytes), line.key))
         })
     });

@@ -8,7 +8,8 @@ use apiary_bucket::{Bucket, Moment, Slot, Watched};
 use apiary_swarm::{NodeId, bundle_key};
 use bytes::Bytes;
 
-use super::{Part, SLOWEST_LISTING, encode};
+use super::timetable::{LONGEST_PERIOD, Timetable};
+use super::{Part, encode};
 use crate::TableName;
 use crate::commit::cadence::LATEST;
 
@@ -59,25 +60,35 @@ impl Drop for Bundle {
 impl Bundle {
     /// How long its writers wait for their commit results, before they fill their slots.
     pub(crate) fn patience(&self) -> Duration {
-        SLOWEST_LISTING * 3 / 2 + self.bucket.round_trip() * 14
+        LONGEST_PERIOD
+            + Duration::from_millis(150)
+            + self.bucket.round_trip() * crate::commit::knob("patience", 16.0) as u32
     }
 }
 
 impl State {
-    fn is_any_due_about(&self, moment: Moment) -> bool {
-        self.due.values().any(|&due| (due - moment).max(moment - due) < LATEST)
+    /// How many tables are due about one of these `moments`.
+    fn due_about(&self, moments: &[Moment]) -> usize {
+        let is_about = |due: Moment| moments.iter().any(|&at| (due - at).max(at - due) < LATEST);
+        self.due.values().filter(|&&due| is_about(due)).count()
     }
 }
 
 impl BundleSender {
-    /// Notes that `table` is written `now`, and next when it is `due`. Says whether it had better go in bundles.
-    pub(crate) fn note(&self, table: &TableName, now: Moment, due: Option<Moment>) -> bool {
+    /// Notes that `table` is written `now`, and next when it is `due`. If it had better go in bundles, says when those
+    /// are likely to be listed.
+    pub(crate) fn note(
+        &self,
+        table: &TableName,
+        now: Moment,
+        due: Option<Moment>,
+    ) -> Option<Timetable> {
         self.0.change(|state| {
             state.due.retain(|other, &mut due| other != table && now < due + LATEST);
-            let has_company =
-                due.is_some_and(|due| state.is_any_due_about(now) || state.is_any_due_about(due));
+            let others = due.map_or(0, |due| state.due_about(&[now, due]));
             state.due.extend(due.map(|due| (table.clone(), due)));
-            has_company && state.paused_until.is_none_or(|until| until <= now)
+            let is_paused = state.paused_until.is_some_and(|until| now < until);
+            (others > 0 && !is_paused).then_some(Timetable { tables: others + 1 })
         })
     }
 
@@ -109,7 +120,7 @@ impl BundleSender {
         let (began, key) = (env.now(), bundle_key(node, env.random_u64()));
         let (has_landed, place) = (Watched::default(), env.place_among(CROWD));
         let send = async move {
-            let is_whole = |state: &State| (!state.is_any_due_about(began)).then_some(());
+            let is_whole = |state: &State| (state.due_about(&[began]) == 0).then_some(());
             env.timeout(GATHER_FOR, state.until(is_whole)).await;
             let (bundle, parts) = state.change(|it| it.gathering.take()).expect("it was begun");
             let put = bundle.bucket.put(&bundle.key, encode(&bundle.key, &parts));
