@@ -50,6 +50,7 @@ const COMMIT_REQUESTS_PER_VERSION: f64 = 4.0;
 const STEADY_PACE: RangeInclusive<Duration> =
     Duration::from_millis(400)..=Duration::from_millis(600);
 /// Writes take about half a second longer beside scans. Without any, half of that is spent on fewer versions.
+const SLOWER_IF_CALM: Duration = Duration::from_millis(250);
 const CALM_AFTER: Duration = Duration::from_secs(20);
 /// Early copies of a version's two PUTs cost about one more, which so many writers can afford between them.
 const WORTH_PRESSING: usize = 8;
@@ -249,7 +250,7 @@ impl Committer<'_> {
                     let tables = self.context.common.tables.upgrade();
                     let is_calm =
                         tables.is_some_and(|it| it.member().has_had_no_jobs_for(CALM_AFTER));
-                    if is_calm { pace + super::knob_ms("calm", 250.0) } else { pace }
+                    if is_calm { pace + SLOWER_IF_CALM } else { pace }
                 }
                 false => SLOWEST_PACE.min(PACE_PER_WRITE_QUEUE * others),
             };

@@ -35,7 +35,7 @@ const TRUST_FORECAST: u64 = 12;
 /// A write that has waited this long is at risk of taking two seconds.
 const LATE_AFTER: Duration = Duration::from_secs(1);
 /// Where versions are further apart than this, no scan is filling the links, and writes are late only later.
-const USUAL_GAP: Duration = Duration::from_millis(600);
+const USUAL_GAP: Duration = Duration::from_millis(500);
 const PRESS_FOR: Duration = Duration::from_secs(1);
 /// A writer leaves room in each compact header for half as many commit results again as the fullest recent version
 /// had, and at least for this many. That estimate falls by a quarter for each version that it reads.
@@ -256,13 +256,6 @@ impl Follower<'_> {
         if !self.head_hint.has_many_write_queues() {
             return ledger.read(from, most).await;
         }
-        // Clients that write as fast as they are answered fall into step, so any version may have all of them.
-        let is_busy = |it: &Outstanding| it.polling_rate == PollingRate::Busy;
-        if unanswered.commit_requests.lock().front().is_some_and(is_busy)
-            && super::knob("busy", 0.0) > 0.0
-        {
-            *expected = self.head_hint.write_queues.len().max(*expected);
-        }
         let entries = ledger
             .read_compact_headers(&bucket, (from, most), lease.node(), *expected, reads_on)
             .await?;
@@ -294,20 +287,10 @@ impl Follower<'_> {
             },
             None => due,
             Some(timetable) => {
-                // A bundle may just catch a listing, but only one after it has landed is sure to show it.
-                let earliest = timetable
-                    .listing_after(bucket, commit_request.sent_at.earlier_by(round_trip / 2));
-                let landed_at = commit_request.landed_at.unwrap_or(bucket.env().now());
-                let surely = timetable.listing_after(
-                    bucket,
-                    landed_at.earlier_by(round_trip.mul_f64(super::knob("early", 0.5))),
-                );
-                Due {
-                    earliest_head_hint: earliest + round_trip.mul_f64(super::knob("hint_b", 3.0)),
-                    first_read: Some(surely + round_trip.mul_f64(super::knob("read_b", 5.5))),
-                    late: late.max(surely + round_trip.mul_f64(super::knob("late_b", 8.0))),
-                    ..due
-                }
+                // The listing, the bundles, the file and the version are a round trip or more each.
+                let listing = timetable.first_listing(bucket, commit_request.sent_at);
+                let first_read = Some(listing + round_trip * 11 / 2);
+                Due { earliest_head_hint: listing + round_trip * 3, first_read, ..due }
             }
         })
     }

@@ -63,7 +63,7 @@ impl Forecast {
                 Some(lag_ms.map_or(between_ms, |it| it / 4 * 3 + between_ms / 4))
             }
             (_, Some(lag_ms)) if since_stamp(asked_ms) < lag_ms + 4 * SOONER_MS => {
-                Some(lag_ms - super::knob("sooner", 15.0) as i64)
+                Some(lag_ms - SOONER_MS)
             }
             (_, lag_ms) => lag_ms,
         };

@@ -42,6 +42,7 @@ struct Month {
     /// Without polling for jobs.
     dollars: f64,
     p99: Duration,
+    versions_per_second: f64,
 }
 
 /// A key without its table and its numbers.
@@ -127,11 +128,13 @@ impl Farm {
         };
         let count = async {
             env.sleep_until(counted_from).await;
-            let before = (counts.lock().clear(), store.usage()).1;
+            counts.lock().clear();
+            let (before, versions) = (store.usage(), written.lock().len());
             sleep(seconds(self.seconds)).await;
-            (counts.lock().clone(), (store.usage() - before).bytes_read)
+            let versions = written.lock().len() - versions;
+            (counts.lock().clone(), (store.usage() - before).bytes_read, versions)
         };
-        let (waits, (counts, bytes_read)) =
+        let (waits, (counts, bytes_read, versions)) =
             tokio::join!(join_all((0..self.writers).map(writer)), count);
         for table in &tables {
             let stored = nodes[0].tables.snapshot(table).await.unwrap().rows();
@@ -158,7 +161,7 @@ impl Farm {
         println!(
             "{self:?}\n${dollars:.0}, {read_gb:.0} GB; waits {p50:.2?}, {p99:.2?}, {longest:.2?}"
         );
-        Month { dollars, p99 }
+        Month { dollars, p99, versions_per_second: versions as f64 / self.seconds as f64 }
     }
 }
 
@@ -183,9 +186,15 @@ async fn a_table_with_forty_gateways_is_cheap_and_its_writes_are_quick() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_large_swarm_that_has_no_jobs_makes_fewer_versions() {
+    let month = Farm { boards: 170, seconds: 60, ..GATEWAYS }.month().await;
+    assert!(month.versions_per_second < 1.4 && month.p99 < seconds(2));
+}
+
+#[tokio::test(start_paused = true)]
 async fn ten_tables_cost_less_than_half_of_ten_times_one() {
     let month = Farm { tables: 10, seconds: 60, ..GATEWAYS }.month().await;
-    assert!(month.dollars < 1_500.0 && month.p99 < seconds(3));
+    assert!(month.dollars < 1_150.0 && month.p99 < seconds(3));
 }
 
 #[tokio::test(start_paused = true)]
@@ -212,34 +221,4 @@ async fn a_large_swarm_seldom_reads_the_catalog_and_still_hears_of_a_new_table_a
     nodes[0].tables.create(&name(0), &schema, &BTreeMap::new(), None).await.unwrap();
     sleep(seconds(5)).await;
     assert!(nodes.iter().all(|node| node.tables.known_names().contains(&name(0))));
-}
-
-#[tokio::test(start_paused = true)]
-async fn temp_closed() {
-    let (store, nodes) = crate::farm::farm(1, Profile::near(), 300, SENSOR_DATA).await;
-    let env = store.env();
-    let began = env.now();
-    let before = store.usage();
-    let w = async |(i, node): (usize, &Node)| {
-        let mut waits = vec![];
-        let mut n = 0;
-        while env.since(began) < seconds(14) {
-            let (t, first) = (env.now(), (n * 300 + i as i64) * 100);
-            n += 1;
-            node.write(&rows_at(first..first + 100, |id| Some(SPRING + id))).await;
-            if t - began > seconds(5) {
-                waits.push(env.since(t));
-            }
-        }
-        waits
-    };
-    let mut waits = join_all(nodes.iter().enumerate().map(w)).await.concat();
-    waits.sort();
-    println!(
-        "{} a second, {:?} {:?} {:?}",
-        waits.len() / 9,
-        waits[waits.len() / 2],
-        waits[waits.len() * 99 / 100],
-        store.usage() - before
-    );
 }

@@ -60,9 +60,7 @@ impl Drop for Bundle {
 impl Bundle {
     /// How long its writers wait for their commit results, before they fill their slots.
     pub(crate) fn patience(&self) -> Duration {
-        LONGEST_PERIOD
-            + Duration::from_millis(150)
-            + self.bucket.round_trip() * crate::commit::knob("patience", 16.0) as u32
+        LONGEST_PERIOD + GATHER_FOR + self.bucket.round_trip() * 16
     }
 }
 

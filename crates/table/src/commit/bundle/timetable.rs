@@ -11,7 +11,7 @@ use apiary_bucket::{Bucket, Moment};
 use crate::commit::polling_rate::{is_near, list_every};
 
 /// Each shorter period divides it, so nodes that count different tables still share some ticks.
-pub(crate) const LONGEST_PERIOD: Duration = Duration::from_millis(1_200);
+pub(super) const LONGEST_PERIOD: Duration = Duration::from_millis(1_200);
 const PER_TABLE_IF_NEAR: Duration = Duration::from_millis(50);
 /// Leaves a write under a second.
 const LONGEST_IF_NEAR: Duration = Duration::from_millis(550);
@@ -24,27 +24,28 @@ pub(crate) struct Timetable {
 
 impl Timetable {
     pub(crate) fn period(self, bucket: &Bucket) -> Duration {
-        let longest = crate::commit::knob_ms("period", LONGEST_PERIOD.as_millis() as f64);
         match self.tables {
             tables if is_near(bucket) => {
                 LONGEST_IF_NEAR.min(list_every(bucket) + PER_TABLE_IF_NEAR * tables as u32)
             }
-            ..=3 => longest / 3,
-            4..=7 => longest / 2,
-            _ => longest,
+            ..=3 => LONGEST_PERIOD / 3,
+            4..=7 => LONGEST_PERIOD / 2,
+            _ => LONGEST_PERIOD,
         }
     }
 
-    /// The first listing `after` some moment, unless the store is near.
-    pub(crate) fn listing_after(self, bucket: &Bucket, after: Moment) -> Moment {
-        bucket.next_tick(self.period(bucket), after)
+    /// The first listing that may show a bundle which was `sent` then, to a store that is not near.
+    pub(crate) fn first_listing(self, bucket: &Bucket, sent: Moment) -> Moment {
+        bucket.next_tick(self.period(bucket), sent.earlier_by(bucket.round_trip() / 2))
     }
 
     /// The listing that follows one which `began` then.
     pub(super) fn next_listing(self, bucket: &Bucket, began: Moment) -> Moment {
+        let period = self.period(bucket);
         match is_near(bucket) {
-            true => began + self.period(bucket),
-            false => self.listing_after(bucket, began + self.period(bucket) / 4),
+            true => began + period,
+            // That one may have been a little early for its tick.
+            false => bucket.next_tick(period, began + period / 4),
         }
     }
 }
