@@ -553,7 +553,10 @@ impl Tables {
             return Err(Error::Overloaded(name.clone()));
         }
         writer.context().table_seen(Some(definition.clone()));
-        Ok(Append::new(table, writer, definition))
+        let inline_bytes = writer.context().unanswered.inline_limit_bytes();
+        let mut append = Append::new(table, writer, definition);
+        append.inline_bytes = inline_bytes;
+        Ok(append)
     }
 
     /// Commits the rows that `fill` pushes, without first reading the ledger.

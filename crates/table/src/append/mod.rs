@@ -24,8 +24,8 @@ use crate::upsert::ranges::KeyRanges;
 use crate::upsert::write::{Identity, Proposed, Write};
 use crate::{Definition, Error, IdempotencyKey, OnMatch, Result, TableName, Version};
 
-/// Up to this many bytes travel in the commit request, and share a file with other writers' rows. More
-/// would have the committer's uplink do what every writer's can do side by side.
+/// Up to this many bytes travel in the commit request, and share a file with other writers' rows. A steady
+/// writer among many may send more, while the committer has room.
 pub(crate) const MOST_INLINE_BYTES: usize = 64 << 10;
 /// Rows with keys are compared with each other this many at a time before they are encoded.
 const KEYED_CHUNK_BYTES: usize = 2 << 20;
@@ -58,6 +58,8 @@ pub struct Append {
     pub(crate) replacing: Option<Replacing>,
     /// Whether its uploads give way to other traffic.
     pub(crate) is_bulk: bool,
+    /// How many bytes of rows may travel in its commit request.
+    pub(crate) inline_bytes: usize,
     /// If its rows are matched by a key.
     keys: Option<Keys>,
     rows: u64,
@@ -152,6 +154,7 @@ impl Append {
             gathered: Gathered::default(),
             replacing: None,
             is_bulk: false,
+            inline_bytes: MOST_INLINE_BYTES,
             rows: 0,
             rows_distinct: 0,
             pending: Vec::new(),
@@ -211,7 +214,7 @@ impl Append {
     /// Whether `batches` would still travel in the commit request, which takes no memory for a file.
     pub fn stays_inline_with(&self, batches: &[RecordBatch]) -> bool {
         let bytes: usize = self.pending.iter().chain(batches).map(batch_bytes).sum();
-        !self.has_files() && bytes <= MOST_INLINE_BYTES
+        !self.has_files() && bytes <= self.inline_bytes
     }
 
     fn has_files(&self) -> bool {

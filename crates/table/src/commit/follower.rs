@@ -17,6 +17,7 @@ use super::congestion::Congestion;
 use super::draft::QueuedRequest;
 use super::forecast::Forecast;
 use super::head_hint::HeadHint;
+use super::inline_limit::InlineLimit;
 use super::polling_rate::{PollingRate, is_near, list_every};
 use super::takeover_timer::{Advice, TakeoverTimer};
 use super::writer::Context;
@@ -85,6 +86,7 @@ pub(crate) struct Outstanding {
 pub(crate) struct Unanswered {
     pub(crate) commit_requests: Mutex<VecDeque<Outstanding>>,
     congestion: Mutex<Congestion>,
+    inline_limit: Mutex<InlineLimit>,
     /// Wakes the follower.
     pub(crate) news: Notify,
 }
@@ -261,6 +263,7 @@ impl Follower<'_> {
             .await?;
         for (_, results) in &entries {
             *expected = (*expected * 3 / 4).max(results + results / 2).max(LEAST_EXPECTED_RESULTS);
+            unanswered.inline_limit.lock().note_version(*results);
         }
         Ok(entries.into_iter().map(|(entry, _)| entry).collect())
     }
@@ -354,10 +357,25 @@ impl Follower<'_> {
                 commit_requests.retain(|commit_request| commit_request.slot >= commit_result.slot);
                 commit_requests.pop_front_if(|oldest| oldest.slot == commit_result.slot)
             };
-            let Some(Outstanding { waiters, table_when_sent, landed_at, .. }) = answered else {
+            let Some(Outstanding {
+                waiters,
+                table_when_sent,
+                sent_at,
+                landed_at,
+                polling_rate,
+                timetable,
+                ..
+            }) = answered
+            else {
                 continue;
             };
             let now = ledger.bucket.env().now();
+            // A bundle takes only small parts, and every committer fetches all of it.
+            let is_paced = polling_rate == PollingRate::Steady && timetable.is_none();
+            unanswered
+                .inline_limit
+                .lock()
+                .note_answer(now - sent_at, self.forecast.gap().filter(|_| is_paced));
             // On a slow store all requests wait, and sending them again would not help.
             let landed_at = landed_at.filter(|_| ledger.bucket.slowness().is_none());
             unanswered.congestion.lock().note_answer(now, now - landed_at.unwrap_or(now));
@@ -457,6 +475,11 @@ impl Unanswered {
     pub(crate) fn is_backed_up(&self, now: Moment) -> bool {
         let landed_at = self.commit_requests.lock().front().and_then(|oldest| oldest.landed_at);
         landed_at.is_some_and(|at| self.congestion.lock().refuses_after(now - at))
+    }
+
+    /// How many bytes of rows the next write may put in its commit request.
+    pub(crate) fn inline_limit_bytes(&self) -> usize {
+        self.inline_limit.lock().bytes()
     }
 
     fn oldest(&self) -> Option<Slot> {

@@ -51,6 +51,7 @@ mod flaws;
 mod follower;
 mod forecast;
 mod head_hint;
+mod inline_limit;
 pub(crate) mod joint;
 mod loss_check;
 #[cfg(test)]

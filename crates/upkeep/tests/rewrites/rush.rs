@@ -11,8 +11,8 @@ use tokio::time::sleep;
 use crate::farm::{Node, SECOND, SENSOR_DATA, SPRING, farm, rows_at, seconds};
 
 const WRITERS: i64 = 60;
-/// Just too many to travel in a commit request.
-const ROWS: i64 = 2_200;
+/// Too many to travel in a commit request at this rate.
+const ROWS: i64 = 4_400;
 const SECONDS: i64 = 40;
 
 async fn board(store: &SimStore) -> Node {
@@ -47,6 +47,26 @@ async fn sixty_files_a_second_leave_a_tail_of_a_few_seconds() {
     assert!(files.iter().any(|&it| it > WRITERS as usize), "the batches were not files");
     assert!(files[files.len() / 2..].iter().all(|&it| it < 400), "{files:?}");
     assert_eq!(watchers[0].snapshot().await.rows(), (WRITERS * SECONDS * ROWS) as u64);
+}
+
+#[tokio::test(start_paused = true)]
+async fn steady_batches_of_over_64_kib_share_files_while_the_committer_has_room() {
+    const BOARDS: i64 = 20;
+    const FLUSHES: i64 = 16;
+    let (store, nodes) = farm(1, Profile::rural(), BOARDS as usize, SENSOR_DATA).await;
+    let writes = (0..BOARDS * FLUSHES).map(async |batch| {
+        sleep(Duration::from_secs_f64(2.0 * batch as f64 / BOARDS as f64)).await;
+        let rows = rows_at(batch * ROWS..(batch + 1) * ROWS, |id| Some(SPRING + id));
+        nodes[(batch % BOARDS) as usize].write(&rows).await
+    });
+    let files_of_second_half = async {
+        sleep(seconds(FLUSHES as u64)).await;
+        store.contents("tables/readings/data/").len()
+    };
+    let (_, before) = tokio::join!(join_all(writes), files_of_second_half);
+    let files = store.contents("tables/readings/data/").len() - before;
+    assert!(files < (BOARDS * FLUSHES / 2 / 2) as usize, "{files}");
+    assert_eq!(nodes[0].snapshot().await.rows(), (BOARDS * FLUSHES * ROWS) as u64);
 }
 
 #[tokio::test(start_paused = true)]
