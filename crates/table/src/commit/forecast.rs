@@ -69,6 +69,11 @@ impl Forecast {
         };
     }
 
+    /// The usual time between versions, once it has seen enough.
+    pub(super) fn gap(&self) -> Option<Duration> {
+        self.gap_ms.map(|it| Duration::from_millis(it as u64))
+    }
+
     /// How long to wait before asking, and for how many versions. `None` until it has seen enough.
     pub(super) fn next_read(&self, now_ms: i64) -> Option<(Duration, u64)> {
         let (gap_ms, lag_ms) = self.gap_ms.zip(self.lag_ms)?;

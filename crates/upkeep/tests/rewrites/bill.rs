@@ -4,11 +4,11 @@
 //! `median` (of a request, in ms), `seconds` and `seed`.
 #![allow(clippy::unwrap_used, reason = "helpers of tests")]
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use apiary_bucket::sim::{Profile, SimStore, Site};
+use apiary_bucket::sim::{Event, Profile, SimStore, Site};
 use apiary_bucket::{Usage, Verb};
 use apiary_table::{Append, Error, IdempotencyKey};
 use futures::future::join_all;
@@ -42,6 +42,7 @@ struct Month {
     /// Without polling for jobs.
     dollars: f64,
     p99: Duration,
+    versions_per_second: f64,
 }
 
 /// A key without its table and its numbers.
@@ -50,6 +51,7 @@ fn kind_of(key: &str) -> String {
         ["tables", _, "data", ..] => "data".into(),
         ["tables", _, "_delta_log", name] if name.ends_with(".json") => "versions".into(),
         ["hints", _, name, ..] => format!("hints/{}", name.trim_end_matches(char::is_numeric)),
+        ["tables", _, "_delta_log", ..] => "checkpoints".into(),
         ["floors", "_swarm", ..] => "floors/_swarm".into(),
         [first, ..] => first.into(),
         [] => unreachable!("a split has one part at least"),
@@ -64,11 +66,25 @@ impl Farm {
         let (env, counts) = (store.env(), Arc::new(Mutex::new(BTreeMap::<_, u64>::new())));
         let sheds =
             Vec::from_iter((0..SHEDS).map(|_| Site::new(100.0, 15.0, Duration::from_millis(250))));
+        let written = Arc::new(Mutex::new(BTreeSet::new()));
+        let seen = written.clone();
+        store.set_witness(move |event| {
+            if let Event::Wrote(key, _) = event
+                && kind_of(key) == "versions"
+            {
+                seen.lock().insert(key.to_owned());
+            }
+        });
         let start = async |shed| {
+            let written = written.clone();
             let (mut node, counts) = (Node::with_memory(store, None, 576 << 20), counts.clone());
             node.link.join(shed);
             node.link.refuse(move |verb, key| {
-                *counts.lock().entry((verb, kind_of(key))).or_default() += 1;
+                let mut kind = kind_of(key);
+                if verb == Verb::Get && kind == "versions" && !written.lock().contains(key) {
+                    kind += " that are not there yet";
+                }
+                *counts.lock().entry((verb, kind)).or_default() += 1;
                 false
             });
             node.member.joined().await;
@@ -112,11 +128,13 @@ impl Farm {
         };
         let count = async {
             env.sleep_until(counted_from).await;
-            let before = (counts.lock().clear(), store.usage()).1;
+            counts.lock().clear();
+            let (before, versions) = (store.usage(), written.lock().len());
             sleep(seconds(self.seconds)).await;
-            (counts.lock().clone(), (store.usage() - before).bytes_read)
+            let versions = written.lock().len() - versions;
+            (counts.lock().clone(), (store.usage() - before).bytes_read, versions)
         };
-        let (waits, (counts, bytes_read)) =
+        let (waits, (counts, bytes_read, versions)) =
             tokio::join!(join_all((0..self.writers).map(writer)), count);
         for table in &tables {
             let stored = nodes[0].tables.snapshot(table).await.unwrap().rows();
@@ -143,7 +161,7 @@ impl Farm {
         println!(
             "{self:?}\n${dollars:.0}, {read_gb:.0} GB; waits {p50:.2?}, {p99:.2?}, {longest:.2?}"
         );
-        Month { dollars, p99 }
+        Month { dollars, p99, versions_per_second: versions as f64 / self.seconds as f64 }
     }
 }
 
@@ -168,7 +186,39 @@ async fn a_table_with_forty_gateways_is_cheap_and_its_writes_are_quick() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_large_swarm_that_has_no_jobs_makes_fewer_versions() {
+    let month = Farm { boards: 170, seconds: 60, ..GATEWAYS }.month().await;
+    assert!(month.versions_per_second < 1.4 && month.p99 < seconds(2));
+}
+
+#[tokio::test(start_paused = true)]
 async fn ten_tables_cost_less_than_half_of_ten_times_one() {
     let month = Farm { tables: 10, seconds: 60, ..GATEWAYS }.month().await;
-    assert!(month.dollars < 1_500.0 && month.p99 < seconds(3));
+    assert!(month.dollars < 1_150.0 && month.p99 < seconds(3));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_large_swarm_seldom_reads_the_catalog_and_still_hears_of_a_new_table_at_once() {
+    let store = SimStore::new(1, Profile::near());
+    let reads = Arc::new(Mutex::new(0));
+    let start = async |_| {
+        let (mut node, reads) = (Node::with_heartbeat(&store, None), reads.clone());
+        node.link.refuse(move |_, key| {
+            *reads.lock() += usize::from(key.starts_with("catalog/"));
+            false
+        });
+        node.member.joined().await;
+        node.begin_upkeep();
+        node
+    };
+    let nodes = join_all((0..170).map(start)).await;
+    sleep(seconds(120)).await;
+    *reads.lock() = 0;
+    sleep(seconds(180)).await;
+    assert!(*reads.lock() < nodes.len(), "{reads:?}");
+
+    let schema = rows_at(0..0, Some).schema();
+    nodes[0].tables.create(&name(0), &schema, &BTreeMap::new(), None).await.unwrap();
+    sleep(seconds(5)).await;
+    assert!(nodes.iter().all(|node| node.tables.known_names().contains(&name(0))));
 }
