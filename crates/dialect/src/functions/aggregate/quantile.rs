@@ -277,16 +277,25 @@ impl Tally {
     }
 
     fn quantile(&self, quantile: Quantile) -> Option<f64> {
-        if self.counted.values().sum::<u64>() <= self.listed.len() as u64 {
+        let [below, above] =
+            INFINITIES.map(|it| self.counted.get(&it.to_bits()).copied().unwrap_or(0));
+        if self.counted.values().sum::<u64>() - below - above <= self.listed.len() as u64 {
+            let counted = self.counted.iter().map(|(&bits, &count)| (f64::from_bits(bits), count));
+            let counted = counted.filter(|(value, _)| !value.is_infinite());
             let mut all = self.listed.clone();
-            all.extend(
-                self.counted
-                    .iter()
-                    .flat_map(|(&bits, &count)| (0..count).map(move |_| f64::from_bits(bits))),
-            );
-            let (count, all) = (all.len() as u64, RefCell::new(all));
-            let at = |rank| {
-                Some(*all.borrow_mut().select_nth_unstable_by(rank as usize, f64::total_cmp).1)
+            all.extend(counted.flat_map(|(value, count)| (0..count).map(move |_| value)));
+            let count = below + all.len() as u64 + above;
+            let finite = all.iter().filter(|it| !it.is_nan()).count() as u64;
+            let all = RefCell::new(all);
+            let at = |rank: u64| {
+                Some(match rank.checked_sub(below) {
+                    None => f64::NEG_INFINITY,
+                    Some(rank) if rank < finite => {
+                        *all.borrow_mut().select_nth_unstable_by(rank as usize, f64::total_cmp).1
+                    }
+                    Some(rank) if rank < finite + above => f64::INFINITY,
+                    Some(_) => f64::NAN,
+                })
             };
             return quantile.among(count, &at);
         }
@@ -348,7 +357,12 @@ struct Ungrouped {
 
 impl Accumulator for Ungrouped {
     fn update_batch(&mut self, values: &[ArrayRef]) -> Result<()> {
-        self.tally.add_all(&Vec::from_iter(kept(values, None)?.flatten()));
+        let doubles = cast(&values[0], &DataType::Float64)?;
+        let all = doubles.as_primitive::<Float64Type>().values();
+        match doubles.nulls() {
+            Some(valid) => valid.valid_slices().for_each(|(a, b)| self.tally.add_all(&all[a..b])),
+            None => self.tally.add_all(all),
+        }
         Ok(())
     }
 

@@ -429,5 +429,12 @@ async fn the_second_pass_of_a_quantile_looks_its_bracket_up_in_the_scan() {
     let two_passes = low_memory::rewrite(&state, &state.optimize(&usual).unwrap(), 3_000);
     let (plan, rows) = answer(&session, &two_passes.unwrap().unwrap()).await;
     assert_eq!(rows.columns(), answer(&session, &usual).await.1.columns());
-    assert!(!has(&plan, "HashJoinExec"), "{}", displayable(&*plan).indent(true));
+    let text = displayable(&*plan).indent(true).to_string();
+    assert!(!has(&plan, "HashJoinExec"), "{text}");
+    // The aggregate is given the values and their brackets, and counts those outside.
+    assert!(text.contains("yield=") && !text.split("yield=").skip(1).any(confines), "{text}");
+}
+
+fn confines(outputs: &str) -> bool {
+    outputs.lines().next().is_some_and(|it| it.contains("confine("))
 }

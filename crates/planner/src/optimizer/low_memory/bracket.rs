@@ -2,9 +2,8 @@
 
 use std::sync::Arc;
 
-use apiary_exec::scan::Runs;
-use arrow::array::{Array, ArrayRef, AsArray, Float64Array, UInt64Array};
-use arrow::datatypes::{DataType, Field, FieldRef, Float64Type, UInt64Type};
+use arrow::array::{Array, ArrayRef, AsArray, UInt64Array};
+use arrow::datatypes::{DataType, Field, FieldRef, Float64Type};
 use datafusion::common::utils::SingleRowListArrayBuilder;
 use datafusion::common::{Result, ScalarValue};
 use datafusion::functions_nested::expr_fn::array_element;
@@ -12,11 +11,10 @@ use datafusion::logical_expr::expr::AggregateFunction;
 use datafusion::logical_expr::function::{AccumulatorArgs, StateFieldsArgs};
 use datafusion::logical_expr::utils::format_state_name;
 use datafusion::logical_expr::{
-    Accumulator, AggregateUDF, AggregateUDFImpl, ColumnarValue, Expr, ScalarFunctionArgs,
-    ScalarUDF, ScalarUDFImpl, Signature, Volatility, lit,
+    Accumulator, AggregateUDF, AggregateUDFImpl, Expr, Signature, Volatility, lit,
 };
 
-use super::histogram::{Histogram, LEAST_BLOCKS, Place, place, value_at};
+use super::histogram::{Histogram, LEAST_BLOCKS, Place};
 
 /// The blocks that a histogram may have from the start. The more there are, the narrower the bracket. These just
 /// fit hash tables whose sizes are powers of two.
@@ -153,74 +151,6 @@ impl Accumulator for Finder {
 /// The place of the lower `end` (0) or the upper (1) for the fraction with this `number` among `brackets`.
 pub(super) fn end_of(brackets: Expr, number: usize, end: usize) -> Expr {
     array_element(brackets, lit((2 * number + end + 1) as i64))
-}
-
-/// Each of the doubles `values`, or the infinity on its side if it lies outside the places `low` and `high`. If
-/// those are NULL it stays as it is.
-pub(super) fn confine(values: Expr, low: Expr, high: Expr) -> Expr {
-    ScalarUDF::from(Confine(Signature::any(3, Volatility::Immutable))).call(vec![values, low, high])
-}
-
-#[inline]
-fn confine_all(ends: [Place; 2], values: &mut [f64]) {
-    let [low, high] = ends.map(value_at);
-    // The processor's comparisons take a vector at a time, and agree with the total order but for these.
-    if [low, high].iter().any(|end| *end == 0.0 || end.is_nan()) {
-        for value in values {
-            match place(*value) {
-                it if it < ends[0] => *value = f64::NEG_INFINITY,
-                it if it > ends[1] => *value = f64::INFINITY,
-                _ => {}
-            }
-        }
-        return;
-    }
-    for value in values {
-        let unless_low = if *value < low { f64::NEG_INFINITY } else { *value };
-        *value = if unless_low <= high { unless_low } else { f64::INFINITY };
-    }
-}
-
-#[derive(Debug, PartialEq, Eq, Hash)]
-struct Confine(Signature);
-
-impl ScalarUDFImpl for Confine {
-    fn name(&self) -> &str {
-        "confine"
-    }
-
-    fn signature(&self) -> &Signature {
-        &self.0
-    }
-
-    fn return_type(&self, _: &[DataType]) -> Result<DataType> {
-        Ok(DataType::Float64)
-    }
-
-    fn invoke_with_args(&self, call: ScalarFunctionArgs) -> Result<ColumnarValue> {
-        let [values, lows, highs] = [0, 1, 2].map(|at| call.args[at].to_array(call.number_rows));
-        let (values, lows, highs) = (values?, lows?, highs?);
-        let (values, has_bracket) = (values.as_primitive::<Float64Type>(), lows.nulls());
-        let [lows, highs] = [&lows, &highs].map(|it| &it.as_primitive::<UInt64Type>().values()[..]);
-        let mut confined = values.values().to_vec();
-        let mut confine_rows = |(start, end)| {
-            let (values, lows, highs) =
-                (&mut confined[start..end], &lows[start..end], &highs[start..end]);
-            match Runs::of(lows).zip(Runs::of(highs)) {
-                Some((by_low, by_high)) => (by_low.split_by(&by_high).ranges()).for_each(|run| {
-                    confine_all([lows[run.start], highs[run.start]], &mut values[run])
-                }),
-                None => (0..values.len())
-                    .for_each(|row| confine_all([lows[row], highs[row]], &mut values[row..=row])),
-            }
-        };
-        match has_bracket {
-            Some(rows) => rows.valid_slices().for_each(confine_rows),
-            None => confine_rows((0, values.len())),
-        }
-        let confined = Float64Array::new(confined.into(), values.nulls().cloned());
-        Ok(ColumnarValue::Array(Arc::new(confined)))
-    }
 }
 
 #[cfg(test)]

@@ -24,6 +24,7 @@ const ROOT_ROWS_PER_BLOCK: u64 = 2;
 /// neighbouring blocks, which takes no hashing.
 const CHUNK_VALUES: usize = 2_048;
 const NEAR_BLOCKS: usize = 64;
+const LEAST_NEAR_VALUES: usize = 32;
 
 /// A float's place in the total order of floats, in which every NaN is the greatest.
 pub(super) type Place = u64;
@@ -64,6 +65,9 @@ impl Bins {
     fn add_block(&mut self, (block, dropped_bits): (u64, u32), counts: [u64; BLOCK]) {
         let (first, shift) = (block * BLOCK as u64, self.dropped_bits - dropped_bits);
         let ours = self.counts.entry((first >> shift) / BLOCK as u64).or_default();
+        if shift == 0 {
+            return ours.iter_mut().zip(counts).for_each(|(ours, count)| *ours += count);
+        }
         for (index, count) in counts.into_iter().enumerate() {
             ours[((first + index as u64) >> shift) as usize % BLOCK] += count;
         }
@@ -120,6 +124,32 @@ impl Bins {
     }
 }
 
+/// Counts those of `values` that lie in the blocks from `first` on, and adds the others to `far`. Returns a bit for each block that got any.
+#[inline(never)]
+fn count_near(
+    values: &[f64],
+    (first, dropped_bits): (u64, u32),
+    near: &mut [[u32; BLOCK]; NEAR_BLOCKS],
+    far: &mut Vec<f64>,
+) -> u64 {
+    let (near, mut indexes, mut used) = (near.as_flattened_mut(), [0; 128], 0);
+    for values in values.chunks(indexes.len()) {
+        // This loop takes a vector at a time.
+        for (index, &value) in indexes.iter_mut().zip(values) {
+            *index = (place(value) >> dropped_bits).wrapping_sub(first * BLOCK as u64);
+        }
+        for (&index, &value) in indexes.iter().zip(values) {
+            if index < near.len() as u64 {
+                near[index as usize] += 1;
+                used |= 1 << (index / BLOCK as u64);
+            } else {
+                far.push(value);
+            }
+        }
+    }
+    used
+}
+
 #[derive(Debug)]
 pub(super) struct Histogram {
     /// It may hold this many blocks, however few its rows are as yet.
@@ -144,30 +174,22 @@ impl Histogram {
 
     pub(super) fn add_all(&mut self, values: &[f64]) {
         self.rows += values.len() as u64;
-        if values.len() < 2 * NEAR_BLOCKS {
+        if values.len() < LEAST_NEAR_VALUES {
             return self.add_each(values);
         }
-        let mut far = Vec::new();
+        let (mut near, mut far) = ([[0_u32; BLOCK]; NEAR_BLOCKS], Vec::new());
         for chunk in values.chunks(values.len().div_ceil(values.len().div_ceil(CHUNK_VALUES))) {
-            let (mut near, dropped_bits) = ([0_u16; NEAR_BLOCKS * BLOCK], self.finest.dropped_bits);
-            let first = self
-                .finest
-                .slot(place(chunk[chunk.len() / 2]))
-                .0
-                .saturating_sub(NEAR_BLOCKS as u64 / 2);
-            for &value in chunk {
-                let index = (place(value) >> dropped_bits).checked_sub(first * BLOCK as u64);
-                match index.filter(|&index| index < near.len() as u64) {
-                    Some(index) => near[index as usize] += 1,
-                    None => far.push(value),
-                }
+            let middle = self.finest.slot(place(chunk[chunk.len() / 2])).0;
+            let (first, dropped_bits) =
+                (middle.saturating_sub(NEAR_BLOCKS as u64 / 2), self.finest.dropped_bits);
+            let mut used = count_near(chunk, (first, dropped_bits), &mut near, &mut far);
+            while used != 0 {
+                let block = used.trailing_zeros();
+                let counts = std::mem::take(&mut near[block as usize]).map(u64::from);
+                self.finest.add_block((first + u64::from(block), dropped_bits), counts);
+                used &= used - 1;
             }
-            for (counts, block) in near.as_chunks().0.iter().zip(first..) {
-                if *counts != [0; BLOCK] {
-                    self.finest.add_block((block, dropped_bits), counts.map(u64::from));
-                    self.fit();
-                }
-            }
+            self.fit();
             self.add_each(&far);
             far.clear();
         }

@@ -9,7 +9,9 @@
 //!
 //! Both plans give the same answer, so a wrong guess at which is needed costs only time or a refusal.
 
+mod beta;
 mod bracket;
+pub(super) mod confine;
 mod distinct;
 mod estimate;
 mod histogram;
@@ -29,6 +31,7 @@ use datafusion::logical_expr::{Aggregate, Expr, ExprSchemable, LogicalPlan, Logi
 use parquet::arrow::parquet_column;
 use parquet::basic::Encoding;
 
+use self::quantile::Pass;
 use super::column_origins::table_columns;
 use super::repeatable::{has_subquery, is_repeatable};
 use super::window_totals::bucket_micros;
@@ -36,6 +39,7 @@ use crate::catalog::PinnedTable;
 
 pub(super) use self::one_pass::with_estimated_brackets;
 pub use self::quantile::are_brackets;
+pub(super) use self::quantile::is_quantile;
 
 type Rule<'a> = &'a dyn Fn(&Aggregate) -> Result<Option<LogicalPlan>>;
 
@@ -45,6 +49,9 @@ pub const LARGE_GROUP_ROWS: u64 = 50_000;
 /// Each thread sees so little of a group of up to this many large ones, that the histograms of a third pass would
 /// be more to upload than the values which they spare.
 const MOST_LARGE_GROUPS_IN_ONE: u64 = 640;
+
+/// The usual histograms of so many groups would not stay in the processor's cache.
+const MANY_GROUPS: u64 = 32;
 
 /// A column's values repeat if its dictionary takes less than a byte for this many rows.
 const ROWS_PER_DICTIONARY_BYTE: i64 = 8;
@@ -66,9 +73,11 @@ pub fn rewrite_for_tasks(
     spread_rows: u64,
 ) -> Result<Option<LogicalPlan>> {
     let quantiles = |it: &_| {
-        let are_small =
-            spread_rows / least_groups(state, it)? / MOST_LARGE_GROUPS_IN_ONE <= large_group_rows;
-        quantile::rewrite(it, large_group_rows, u64::MAX, if are_small { 0 } else { spread_rows })
+        let groups = least_groups(state, it)?;
+        let are_small = spread_rows / groups / MOST_LARGE_GROUPS_IN_ONE <= large_group_rows;
+        let is_crowded = are_small && spread_rows > 0 && groups >= MANY_GROUPS;
+        let pass = Pass { large_group_rows, expected_rows: u64::MAX, is_crowded, is_coarse: false };
+        quantile::rewrite(it, pass, if are_small { 0 } else { spread_rows })
     };
     rewrite_by(&[&distinct::rewrite, &quantiles], state, plan)
 }
@@ -106,7 +115,12 @@ pub async fn with_quantiles_in_two_passes(
 ) -> Result<Option<LogicalPlan>> {
     for (file, column) in samples(plan, quantile::is_of_a_column)?.into_iter().flatten() {
         if dictionary_bytes(&*Reader::of(&state.task_ctx())?, &file, &column).await.is_none() {
-            let rule = |it: &_| quantile::rewrite(it, LARGE_GROUP_ROWS, expected_rows, 0);
+            let rule = |it: &_| {
+                let groups = least_groups(state, it)?;
+                let is_crowded = groups >= MANY_GROUPS
+                    && expected_rows / groups / MOST_LARGE_GROUPS_IN_ONE <= LARGE_GROUP_ROWS;
+                quantile::rewrite(it, Pass { is_crowded, ..Pass::of(expected_rows) }, 0)
+            };
             return rewrite_by(&[&rule], state, plan);
         }
     }

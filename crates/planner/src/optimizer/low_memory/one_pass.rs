@@ -8,6 +8,8 @@
 //! values that are [confined](super::quantile) to them. Only an infinity can stand for a value outside, and whatever is made
 //! from one is not finite. So **a finite quantile is exact, however wrong the estimate was.** If any is not, the
 //! query fails before its first row, and the engine runs it again without estimates.
+//!
+//! Brackets that would keep too many values, as those of a daily wave do, are narrowed by one more pass.
 
 use std::sync::Arc;
 
@@ -28,8 +30,8 @@ use datafusion::logical_expr::{
 };
 use futures::future::try_join_all;
 
-use super::estimate::{Cell, Group};
-use super::quantile::{Quantile, Quantiles};
+use super::estimate::{Cell, Effort, Group};
+use super::quantile::{Pass, Quantile, Quantiles};
 use super::{can_read_again, column, dictionary_bytes, named_like, optimised_again, sample};
 use crate::optimizer::Planning;
 use crate::optimizer::planning::TIME_LIMIT;
@@ -42,18 +44,20 @@ use crate::summary::state::State;
 const LEAST_ROWS: u64 = 1_000_000;
 /// With more rows than this, the brackets of single series would keep too many values.
 const MOST_ROWS_BY_SERIES: u64 = 128_000_000;
-/// A pass that finds brackets would upload about this many values for each root of the rows, so one pass may keep as many.
-const KEPT_PER_ROOT_ROW: f64 = 250.0;
-const MOST_KEPT_VALUES: f64 = 16e6;
-/// A bracket reaches at least the first of these shares of the doubt to each side, and the second if that is cheap.
-const MARGINS: [f64; 2] = [0.03, 0.12];
-/// So many times fewer values than may be kept are cheap.
-const THRIFT: f64 = 3.0;
+/// Another pass costs about as much as keeping this many values for each root of the rows.
+const KEPT_PER_ROOT_ROW: f64 = 500.0;
+const MOST_KEPT_VALUES: f64 = 64e6;
+/// One task holds all that are kept of a group.
+const MOST_KEPT_OF_A_GROUP: f64 = 8e6;
+/// A bracket reaches up to this many times its doubt to each side, while it keeps no more values than are cheap.
+const WIDEST_MARGIN: f64 = 4.0;
+const CHEAP_PER_ROOT_ROW: f64 = 160.0;
+const MOST_CHEAP_VALUES: f64 = 3e6;
 
 const MOST_AGGREGATES: usize = 4;
 const ARE_EXACT: &str = "__are_exact";
 
-/// The optimised `plan`, with its quantiles confined to estimated brackets wherever those are narrow.
+/// The optimised `plan`, with its quantiles confined to estimated brackets wherever those can be had.
 pub(crate) async fn with_estimated_brackets(
     planning: &Planning,
     packs: &Indexes,
@@ -114,19 +118,25 @@ async fn estimated(
                 None => return Ok(None),
             }
         }
-        let most_kept = (KEPT_PER_ROOT_ROW * (rows as f64).sqrt()).min(MOST_KEPT_VALUES);
-        let (most_kept, mut all) = (most_kept / by_values.len() as f64, Vec::new());
+        let (mut all, mut are_wide) = (Vec::new(), false);
         for (reading, alike) in readings.iter().zip(&by_values) {
-            match brackets((&preview, aggregate), (reading, alike), most_kept).await? {
-                Some(brackets) => all.push(known::encode(&brackets)?),
-                None => return Ok(None),
-            }
+            let share = (rows as f64, by_values.len() as f64);
+            let Some((brackets, is_wide)) =
+                brackets((&preview, aggregate), (reading, alike), share).await?
+            else {
+                return Ok(None);
+            };
+            all.push(known::encode(&brackets)?);
+            are_wide |= is_wide;
         }
-        Ok(all.iter().all(|it| it.len() <= known::MOST_BYTES).then_some(all))
+        // A series by itself takes no more than two passes in any case.
+        let are_of_use = !(are_wide && preview.is_by_series());
+        let fit = all.iter().all(|it| it.len() <= known::MOST_BYTES);
+        Ok((are_of_use && fit).then_some((all, are_wide.then_some(rows))))
     };
     let key = format!("brackets of {}", LogicalPlan::Aggregate(aggregate.clone()).display_indent());
     let estimate = async { planning.env.timeout(TIME_LIMIT, estimate).await.unwrap_or(Ok(None)) };
-    let Some(all) = planning.learn(&key, estimate).await? else { return Ok(None) };
+    let Some((all, rows_if_wide)) = planning.learn(&key, estimate).await? else { return Ok(None) };
     let mut rows = quantiles.rows()?;
     for (number, (brackets, alike)) in all.iter().zip(&by_values).enumerate() {
         let keys = aggregate.schema.fields()[..aggregate.group_expr.len()].iter().enumerate();
@@ -136,6 +146,9 @@ async fn estimated(
         let schema = DFSchema::try_from(Schema::new(Vec::from_iter(keys.chain(ends))))?;
         let brackets = known::plan(&schema, known::decode(brackets, &schema)?)?;
         rows = quantiles.joined(brackets.into(), rows)?;
+    }
+    if let Some(expected_rows) = rows_if_wide {
+        rows = quantiles.narrowed(rows, &Pass::of(expected_rows))?;
     }
     // A window over all groups yields none until it has seen the last, and no filter goes below it.
     let (results, are_finite) = (quantiles.results(rows)?, ScalarUDF::from(AreFinite::new()));
@@ -164,13 +177,13 @@ async fn unrounded_reading(
     Ok(dictionary_bytes(&reader, &file, &reading).await.is_none().then_some(reading))
 }
 
-/// The keys of each group, and the ends of its bracket for each of some `quantiles` of `reading`. `None` if
-/// those would keep more values than `most_kept`.
+/// The keys of each group, and the ends of its bracket for each of some `quantiles` of `reading`; and whether
+/// those are too wide for their values to be kept. The scan has so many `rows`, and that is one of so many `readings`.
 async fn brackets(
     (preview, aggregate): (&Preview<'_>, &Aggregate),
     (reading, quantiles): (&str, &[&Quantile]),
-    most_kept: f64,
-) -> Result<Option<RecordBatch>> {
+    (rows, readings): (f64, f64),
+) -> Result<Option<(RecordBatch, bool)>> {
     let states = [State::Count, State::Min, State::Max, State::Total, State::M2];
     let Some(seen) = preview.read(&states.map(|state| state(reading.into()))).await? else {
         return Ok(None);
@@ -181,26 +194,38 @@ async fn brackets(
     }
     let keys = aggregate.group_expr.len();
     let (groups, firsts) = cells_by_group(&seen, keys)?;
-    let doubts =
-        groups.iter().flat_map(|group| quantiles.iter().map(|it| group.doubt(it.fraction)));
-    let Some(doubts) = doubts.collect::<Option<Vec<_>>>() else { return Ok(None) };
-    let affordable = most_kept / (2.0 * doubts.iter().sum::<f64>());
-    if affordable < MARGINS[0] || groups.is_empty() {
-        return Ok(None);
+    let (mut effort, mut doubts) = (Effort::MOST, Vec::new());
+    for group in &groups {
+        let of_group = quantiles.iter().map(|it| group.doubt(it.fraction, &mut effort));
+        let Some(of_group) = of_group.collect::<Option<Vec<_>>>() else { return Ok(None) };
+        doubts.push(of_group);
     }
-    let margin = (affordable / THRIFT).clamp(MARGINS[0], MARGINS[1]);
+    let kept = doubts.iter().map(|it| 2.0 * readings * it.iter().sum::<f64>());
+    let Some(kept_of_a_group) = kept.clone().reduce(f64::max) else { return Ok(None) };
+    let margin = margin(rows, kept.sum(), kept_of_a_group);
 
     let keys = seen.cells.columns()[..keys].iter().map(|key| take(key, &firsts, None));
     let mut columns = keys.collect::<Result<Vec<_>, _>>()?;
     for (number, quantile) in quantiles.iter().enumerate() {
-        let doubts = doubts.iter().skip(number).step_by(quantiles.len());
-        let ends = groups.iter().zip(doubts);
-        let ends =
-            Vec::from_iter(ends.map(|(it, doubt)| it.bracket(quantile.fraction, margin * doubt)));
+        let ends = groups.iter().zip(&doubts).map(|(group, doubts)| {
+            let rows = margin.unwrap_or(WIDEST_MARGIN) * doubts[number];
+            group.bracket(quantile.fraction, rows, &mut effort)
+        });
+        let Some(ends) = ends.collect::<Option<Vec<_>>>() else { return Ok(None) };
         let end = |end: usize| UInt64Array::from_iter_values(ends.iter().map(|it| it[end]));
         columns.extend([0, 1].map(|it| Arc::new(end(it)) as ArrayRef));
     }
-    Ok(Some(RecordBatch::try_from_iter((0..).map(|it: usize| it.to_string()).zip(columns))?))
+    let brackets = RecordBatch::try_from_iter((0..).map(|it: usize| it.to_string()).zip(columns))?;
+    Ok(Some((brackets, margin.is_none())))
+}
+
+/// How many times its doubt each bracket is to reach, if once would keep so many values in all and `of_a_group`, out of
+/// so many `rows`. `None` if those are too many.
+fn margin(rows: f64, kept: f64, of_a_group: f64) -> Option<f64> {
+    let most = (KEPT_PER_ROOT_ROW * rows.sqrt()).min(MOST_KEPT_VALUES);
+    let cheap = (CHEAP_PER_ROOT_ROW * rows.sqrt()).min(MOST_CHEAP_VALUES);
+    (kept <= most && of_a_group <= MOST_KEPT_OF_A_GROUP)
+        .then(|| (cheap / kept).clamp(1.0, WIDEST_MARGIN))
 }
 
 /// The groups that have any value among the cells that were `seen`, and the first row of each. The rows have so many `keys`.

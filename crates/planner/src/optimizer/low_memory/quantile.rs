@@ -18,8 +18,9 @@ use datafusion::logical_expr::{
     Aggregate, Expr, ExprSchemable, LogicalPlan, LogicalPlanBuilder, cast, lit,
 };
 
-use super::bracket::{Brackets, confine, end_of};
-use super::{call, can_join_on_keys, column, key_name, keys, named_like};
+use super::bracket::{Brackets, end_of};
+use super::confine::confine;
+use super::{LARGE_GROUP_ROWS, call, can_join_on_keys, column, key_name, keys, named_like};
 use crate::optimizer::repeatable::any_node;
 
 const MOST_BRACKETED_GROUPS: u64 = 100_000;
@@ -40,9 +41,13 @@ pub fn are_brackets(schema: &Schema) -> bool {
     schema.fields().iter().any(|field| field.name().starts_with(END_PREFIX))
 }
 
+/// Whether the aggregate of this `name` is one. Their states are alike: a list of values, and one of their counts.
+pub(in crate::optimizer) fn is_quantile(name: &str) -> bool {
+    matches!(name, "median" | "percentile_cont" | "percentile_disc")
+}
+
 pub(super) fn is_one(call: &AggregateFunction) -> bool {
-    matches!(call.func.name(), "median" | "percentile_cont" | "percentile_disc")
-        && !call.params.distinct
+    is_quantile(call.func.name()) && !call.params.distinct
 }
 
 pub(super) fn is_of_a_column(call: &AggregateFunction) -> bool {
@@ -52,12 +57,10 @@ pub(super) fn is_of_a_column(call: &AggregateFunction) -> bool {
 /// `aggregate` with passes that find its brackets. See [`Quantiles::in_passes`].
 pub(super) fn rewrite(
     aggregate: &Aggregate,
-    large_group_rows: u64,
-    expected_rows: u64,
+    pass: Pass,
     spread_rows: u64,
 ) -> Result<Option<LogicalPlan>> {
-    let in_passes = |it: Quantiles| it.in_passes(large_group_rows, expected_rows, spread_rows);
-    Quantiles::of(aggregate)?.map(in_passes).transpose()
+    Quantiles::of(aggregate)?.map(|it| it.in_passes(pass, spread_rows)).transpose()
 }
 
 /// What the call with this `number` in an aggregate asks for.
@@ -122,26 +125,29 @@ impl<'a> Quantiles<'a> {
         Ok(suits.then_some(Quantiles { aggregate, all, calls }))
     }
 
-    /// No more groups get a bracket than `expected_rows` could make large. Where that is few, the planner
-    /// sees that every thread can hold them all, and does not shuffle the rows to meet them.
     /// `spread_rows` is how many rows tasks scan, or 0 if there are to be two passes in any case.
-    pub(super) fn in_passes(
-        self,
-        large_group_rows: u64,
-        expected_rows: u64,
-        spread_rows: u64,
-    ) -> Result<LogicalPlan> {
+    fn in_passes(self, pass: Pass, spread_rows: u64) -> Result<LogicalPlan> {
         let bracketed_rows = spread_rows / ROWS_PER_BRACKETED_ROW * self.all.len() as u64;
-        let narrows_twice = bracketed_rows / MOST_UPLOADED_GROUPS > large_group_rows;
-        let pass = Pass { large_group_rows, expected_rows, is_coarse: narrows_twice };
+        let narrows_twice = bracketed_rows / MOST_UPLOADED_GROUPS > pass.large_group_rows;
+        let pass = Pass { is_coarse: narrows_twice, ..pass };
         let keys = self.aggregate.group_expr.len();
         let mut rows =
             self.joined(pass.brackets((self.rows()?, keys), &self.all)?, self.rows()?)?;
         if narrows_twice {
-            let confined = Vec::from_iter(self.all.iter().map(Quantile::confined));
-            rows = self.joined(pass.brackets((rows, keys), &confined)?, self.rows()?)?;
+            rows = self.narrowed(rows, &pass)?;
         }
         named_like(self.results(rows)?, &self.aggregate.schema)
+    }
+
+    /// Like some `rows` that have been [joined](Quantiles::joined) to brackets, but with the narrower ones that a `pass` finds within those.
+    pub(super) fn narrowed(
+        &self,
+        rows: LogicalPlanBuilder,
+        pass: &Pass,
+    ) -> Result<LogicalPlanBuilder> {
+        let confined = Vec::from_iter(self.all.iter().map(Quantile::confined));
+        let brackets = pass.brackets((rows, self.aggregate.group_expr.len()), &confined)?;
+        self.joined(brackets, self.rows()?)
     }
 
     /// The input, with a column for each key.
@@ -176,13 +182,22 @@ impl<'a> Quantiles<'a> {
 }
 
 /// A pass that finds brackets.
-struct Pass {
-    large_group_rows: u64,
-    expected_rows: u64,
-    is_coarse: bool,
+pub(super) struct Pass {
+    pub(super) large_group_rows: u64,
+    /// No more groups get a bracket than so many rows could make large. Where that is few, the planner
+    /// sees that every thread can hold them all, and does not shuffle the rows to meet them.
+    pub(super) expected_rows: u64,
+    /// Whether each thread sees a few rows of many groups, for which the smallest histograms are fine enough.
+    pub(super) is_crowded: bool,
+    pub(super) is_coarse: bool,
 }
 
 impl Pass {
+    pub(super) fn of(expected_rows: u64) -> Pass {
+        let large_group_rows = LARGE_GROUP_ROWS;
+        Pass { large_group_rows, expected_rows, is_crowded: false, is_coarse: false }
+    }
+
     /// Those of `quantiles` among some `rows`, which have so many `keys`.
     fn brackets(
         &self,
@@ -200,8 +215,8 @@ impl Pass {
                     end_of(column(name.clone()), at, end).alias(quantile.end_name(end))
                 }));
             }
-            let brackets =
-                Brackets::new(&fractions, self.large_group_rows, keys == 0, self.expected_rows);
+            let rows = if self.is_crowded { 1 } else { self.expected_rows };
+            let brackets = Brackets::new(&fractions, self.large_group_rows, keys == 0, rows);
             let brackets = if self.is_coarse { brackets.coarse() } else { brackets };
             calls.push(brackets.of(values.clone(), filter.clone()).alias(&name));
             is_large = is_large.or(column(name).is_not_null());

@@ -25,7 +25,7 @@ use std::sync::Arc;
 
 use apiary_exec::scan::Vector;
 use arrow::array::{ArrayRef, BooleanArray};
-use arrow::datatypes::{Field, Schema};
+use arrow::datatypes::{DataType, Field, Schema};
 use datafusion::common::tree_node::TreeNodeRecursion;
 use datafusion::common::{Result, internal_datafusion_err};
 use datafusion::execution::memory_pool::MemoryConsumer;
@@ -51,6 +51,7 @@ use self::groups::Assignment;
 use self::reduce::Reduction;
 use self::table::Table;
 use super::{Expr, Pipeline, Plan, vectors_of, yields_vectors};
+use crate::optimizer::low_memory::{confine, is_quantile};
 
 pub(super) fn fuse(aggregate: &AggregateExec) -> Result<Option<Plan>> {
     let (keys, calls, filters) =
@@ -106,6 +107,7 @@ fn fuse_partial(aggregate: &AggregateExec) -> Result<Option<Plan>> {
             function: Arc::clone(function),
             arguments,
             filter: filter.clone().map(place),
+            bracket: None,
         });
     }
     if pipeline.project(inputs.iter()).is_none() {
@@ -114,7 +116,18 @@ fn fuse_partial(aggregate: &AggregateExec) -> Result<Option<Plan>> {
     let (input, partitions) =
         (aggregate.input(), aggregate.input().output_partitioning().partition_count());
     let field = |it: &Expr| Ok(Field::new("", it.data_type(&input.schema())?, true));
-    let schema = Schema::new(inputs.iter().map(field).collect::<Result<Vec<_>>>()?);
+    let mut fields = inputs.iter().map(field).collect::<Result<Vec<_>>>()?;
+    let outputs = &mut pipeline.computation.outputs;
+    for column in aggregate.group_expr().expr().len()..outputs.len() {
+        let Some([values, low, high]) = confine::arguments_of(&outputs[column]) else { continue };
+        for call in calls.iter_mut().filter(|it| it.arguments.contains(&column)) {
+            call.bracket = Some([column, outputs.len(), outputs.len() + 1]);
+        }
+        outputs[column] = values;
+        outputs.extend([low, high]);
+        fields.resize(outputs.len(), Field::new("", DataType::UInt64, true));
+    }
+    let schema = Schema::new(fields);
     let properties = PlanProperties::new(
         EquivalenceProperties::new(Arc::new(schema)),
         Partitioning::UnknownPartitioning(partitions),
@@ -135,6 +148,8 @@ struct Call {
     function: Arc<AggregateFunctionExpr>,
     arguments: Vec<usize>,
     filter: Option<usize>,
+    /// The argument that has yet to be [confined](confine), if one has, and the two ends of its bracket.
+    bracket: Option<[usize; 3]>,
 }
 
 impl Call {
@@ -154,7 +169,17 @@ impl Call {
 
     fn inputs(&self, columns: &[Vector]) -> Result<(Vec<ArrayRef>, Option<BooleanArray>)> {
         let arguments = self.arguments.iter().map(|&it| columns[it].to_array());
-        Ok((arguments.collect::<Result<_>>()?, self.filter.map(|it| columns[it].truths().into())))
+        let mut arguments = arguments.collect::<Result<Vec<_>>>()?;
+        if let Some(bracket) = self.bracket {
+            let [values, lows, highs] = bracket.map(|it| columns[it].to_array());
+            let confined = confine::confined([values?, lows?, highs?]);
+            for (argument, _) in
+                arguments.iter_mut().zip(&self.arguments).filter(|(_, it)| **it == bracket[0])
+            {
+                *argument = Arc::clone(&confined);
+            }
+        }
+        Ok((arguments, self.filter.map(|it| columns[it].truths().into())))
     }
 
     fn update(
@@ -165,10 +190,18 @@ impl Call {
     ) -> Result<()> {
         let arguments: Vec<_> = self.arguments.iter().map(|&it| &columns[it]).collect();
         let filter = self.filter.map(|it| &columns[it]);
-        if let Some((runs, groups)) = assignment.by_run()
-            && let Some(reduction) = Reduction::of(&self.function, &arguments, filter, runs)?
-        {
-            return reduction.add_to(accumulator, groups, assignment.groups);
+        if let Some((runs, groups)) = assignment.by_run() {
+            let reduction = match self.bracket.map(|it| it.map(|column| &columns[column])) {
+                None => Reduction::of(&self.function, &arguments, filter, runs)?,
+                // A group has one bracket.
+                Some(bracket) if is_quantile(self.function.fun().name()) => {
+                    Some(Reduction::States(confine::states_of_runs(bracket, filter, runs)?))
+                }
+                Some(_) => None,
+            };
+            if let Some(reduction) = reduction {
+                return reduction.add_to(accumulator, groups, assignment.groups);
+            }
         }
         let (arguments, filter) = self.inputs(columns)?;
         accumulator.update_batch(
