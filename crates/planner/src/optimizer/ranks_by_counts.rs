@@ -15,7 +15,7 @@
 //!
 //! This is for tasks, whose cards hold some days of some series. Readings repeat, so the counts are few however busy
 //! a series is, and no row is moved or sorted. `row_number` and `ntile` part the rows that tie. For those, each day
-//! has its own counts, and its rows of one value are numbered in order of time.
+//! has its own counts, and its rows of one value are numbered in order of time. So an `ntile` by time alone needs only each day's count.
 
 use std::sync::Arc;
 
@@ -135,10 +135,13 @@ fn by_counts(
         (ranking.parts_ties(), keys, by) == (first.parts_ties(), series, order)
     };
     let is_exact = |it: DataType| !it.is_floating() && !it.is_nested() && !it.is_null();
+    // A `row_number` in order of time is a running total.
+    let is_only_by_time =
+        !tie_breaks.is_empty() && calls.iter().any(|it| matches!(it.0, Ranking::Ntile(_)));
     if !calls.iter().all(is_alike)
         || !series.iter().all(|key| key.get_type(input.schema()).is_ok_and(is_exact))
         || series.iter().chain(order.iter().map(|it| &it.expr)).any(Expr::is_volatile)
-        || values.is_empty()
+        || values.is_empty() && !is_only_by_time
         || origins(&input, Vec::new())?.is_none()
         || !first.parts_ties() && !tie_breaks.is_empty()
     {

@@ -17,9 +17,10 @@
 //! This is for tasks, whose cards hold some days of some series. Reading those twice costs far less than
 //! downloading whole series. A window that begins again each local day, or each week or month, is carried in
 //! the same way within each of those. What is added up may depend on each row's [`neighbours`], and
-//! there are other [`spellings`].
+//! there are other [`spellings`]. Means and spreads are carried in [`parts`].
 
 mod neighbours;
+mod parts;
 mod spellings;
 
 use apiary_dialect::session::optimize_again;
@@ -31,7 +32,7 @@ use datafusion::execution::{FunctionRegistry, SessionState};
 use datafusion::logical_expr::expr::{NullTreatment, Sort, WindowFunction};
 use datafusion::logical_expr::{
     Expr, ExprFunctionExt, ExprSchemable, LogicalPlan, LogicalPlanBuilder, Window,
-    WindowFrameBound, WindowFrameUnits, cast, ident, lit, when,
+    WindowFrameBound, WindowFrameUnits, ident, lit, when,
 };
 
 pub(super) use self::neighbours::Neighbours;
@@ -39,6 +40,7 @@ use self::spellings::{earlier_rows, from_the_start};
 use super::column_origins::{Origin, origins};
 use super::series_order::bucket_of;
 use super::window_totals::bucket_micros;
+use crate::summary::variance::merged_m2;
 
 const DAY_MICROS: u64 = 86_400_000_000;
 const LEAST_DAYS: u64 = 2;
@@ -50,10 +52,11 @@ pub fn rewrite(state: &SessionState, plan: &LogicalPlan) -> Result<Option<Logica
     }
     let rewritten = plan.clone().transform_up(|node| match &node {
         LogicalPlan::Window(window) => {
-            let carried = match as_sums_and_counts(state, window)? {
-                Some((parts, means)) => by_days(state, &parts)?
-                    .map(|it| LogicalPlanBuilder::from(it).project(means)?.build())
+            let carried = match parts::of(state, window)? {
+                Some((parts, wholes)) => by_days(state, &parts)?
+                    .map(|it| LogicalPlanBuilder::from(it).project(wholes)?.build())
                     .transpose()?,
+                None if has_squares(window) => None,
                 None => by_days(state, window)?,
             };
             Ok(carried.map_or(Transformed::no(node), Transformed::yes))
@@ -63,42 +66,12 @@ pub fn rewrite(state: &SessionState, plan: &LogicalPlan) -> Result<Option<Logica
     rewritten.transformed.then(|| optimize_again(state, rewritten.data)).transpose()
 }
 
-/// `window` with a sum and a count in place of each mean of floats, if it has any, and its columns in terms of that.
-fn as_sums_and_counts(
-    state: &SessionState,
-    window: &Window,
-) -> Result<Option<(Window, Vec<Expr>)>> {
-    let columns = window.input.schema().columns();
-    let (mut calls, mut outputs) =
-        (Vec::new(), Vec::from_iter(columns.iter().cloned().map(Expr::from)));
-    for (written, result) in window.window_expr.iter().zip(&window.schema.fields()[columns.len()..])
-    {
-        let mut add = |call: Expr| {
-            let name = format!("__running_{}_part_{}", columns.len(), calls.len());
-            calls.push(call.alias(&name));
-            ident(name)
-        };
-        let output = match written.clone().unalias_nested().data {
-            Expr::WindowFunction(call)
-                if call.fun.name() == "avg"
-                    && call.params.args[0].get_type(window.input.schema())?
-                        == DataType::Float64 =>
-            {
-                let of = |name| {
-                    Result::<_>::Ok(WindowFunction {
-                        fun: state.udaf(name)?.into(),
-                        ..(*call).clone()
-                    })
-                };
-                // Where the count is zero the sum is NULL.
-                add(of("sum")?.into()) / cast(add(of("count")?.into()), DataType::Float64)
-            }
-            call => add(call),
-        };
-        outputs.push(output.alias(result.name()));
-    }
-    let has_means = calls.len() > window.window_expr.len();
-    has_means.then(|| Ok((Window::try_new(calls, window.input.clone())?, outputs))).transpose()
+/// Whether a call in `window` would be taken for one of the [`parts`] of a spread.
+fn has_squares(window: &Window) -> bool {
+    let calls = window.window_expr.iter().map(|it| it.clone().unalias_nested().data);
+    calls
+        .into_iter()
+        .any(|it| matches!(it, Expr::WindowFunction(it) if it.fun.name() == parts::SQUARES))
 }
 
 /// How the value of a call follows from its value before the day, and its value within it.
@@ -108,6 +81,8 @@ enum Carry {
     Least,
     Greatest,
     Latest,
+    /// With the help of the two calls before it.
+    Squares,
 }
 
 impl Carry {
@@ -126,6 +101,7 @@ impl Carry {
         match call.fun.name() {
             _ if !is_running || !is_plain => None,
             "sum" | "count" | "row_number" if is_number => Some(Carry::Sum),
+            parts::SQUARES => Some(Carry::Squares),
             "min" if is_ordered => Some(Carry::Least),
             "max" if is_ordered => Some(Carry::Greatest),
             "last_value" if params.null_treatment == Some(NullTreatment::IgnoreNulls) => {
@@ -161,29 +137,40 @@ impl Carry {
         }
     }
 
-    /// The window function that gives what `call` has come to before each day, from the days' `total`s.
+    /// The window function that gives what `call` has come to before each day, from the days' totals. `total` gives
+    /// that of the call which is so many places before it.
     fn before(
         self,
         state: &SessionState,
         call: &WindowFunction,
-        total: Expr,
+        total: impl Fn(usize) -> Expr,
         keys: &[Expr],
     ) -> Result<Expr> {
         let (day, series) = keys.split_last().expect("the day is a key");
         let mut before = call.clone();
-        if self == Carry::Sum {
-            before.fun = state.udaf("sum")?.into();
+        before.params.args = vec![total(0)];
+        match self {
+            Carry::Sum => before.fun = state.udaf("sum")?.into(),
+            Carry::Squares => {
+                before.fun = merged_m2().into();
+                before.params.args = parts::with_squares([2, 1, 0].map(total)).into();
+            }
+            _ => {}
         }
-        before.params.args = vec![total];
         before.params.partition_by = series.to_vec();
         before.params.order_by = vec![Sort { expr: day.clone(), ..call.params.order_by[0] }];
         before.params.window_frame = earlier_rows();
         Ok(before.into())
     }
 
-    fn combine(self, state: &SessionState, before: Expr, today: Expr) -> Result<Expr> {
-        let (a, b) = (before.clone(), today.clone());
+    /// The value of the call. `values` gives those before the day and within it, of the call that is so many places before.
+    fn combine(self, state: &SessionState, values: impl Fn(usize) -> [Expr; 2]) -> Result<Expr> {
+        let ([before, today], [a, b]) = (values(0), values(0));
         let both = match self {
+            Carry::Squares => {
+                let [before, today] = [0, 1].map(|it| [2, 1, 0].map(|at| values(at)[it].clone()));
+                return parts::squares_of_both(before, parts::with_squares(today));
+            }
             Carry::Sum => a + b,
             Carry::Least => state.udf("least")?.call(vec![a, b]),
             Carry::Greatest => state.udf("greatest")?.call(vec![a, b]),
@@ -271,14 +258,14 @@ fn by_days(state: &SessionState, window: &Window) -> Result<Option<LogicalPlan>>
             ["total", "before", "today"].map(|it| name(it, number));
         let if_kept = |it: Expr| neighbours.as_ref().map_or(Ok(it.clone()), |all| all.if_kept(it));
         totals.push(carry.total(state, call, if_kept)?.alias(&total_name));
-        before
-            .push(carry.before(state, call, ident(total_name), &key_columns)?.alias(&before_name));
+        let earlier = |what, places: usize| ident(name(what, number - places));
+        let total = |places| earlier("total", places);
+        before.push(carry.before(state, call, total, &key_columns)?.alias(&before_name));
         let mut within_the_day = call.clone();
         within_the_day.params.partition_by.clone_from(&days_keys);
         today.push(Expr::from(within_the_day).alias(&today_name));
-        outputs.push(
-            carry.combine(state, ident(before_name), ident(today_name))?.alias(result.name()),
-        );
+        let values = |places| ["before", "today"].map(|it| earlier(it, places));
+        outputs.push(carry.combine(state, values)?.alias(result.name()));
     }
     let groups =
         keys.iter().enumerate().map(|(number, key)| key.clone().alias(name("key", number)));

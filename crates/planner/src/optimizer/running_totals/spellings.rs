@@ -11,6 +11,8 @@ use datafusion::execution::{FunctionRegistry, SessionState};
 use datafusion::logical_expr::expr::{NullTreatment, Sort, WindowFunction};
 use datafusion::logical_expr::{WindowFrame, WindowFrameBound, WindowFrameUnits};
 
+use super::parts::SQUARES;
+
 /// The frame of all rows before the present one.
 pub(super) fn earlier_rows() -> WindowFrame {
     let [first, last] =
@@ -35,7 +37,9 @@ pub(super) fn from_the_start(
             (earlier_rows(), true, name == "lead")
         }
         "first_value" if runs_to_the_end => (frame.reverse(), true, true),
-        "sum" | "count" | "min" | "max" if runs_to_the_end => (frame.reverse(), false, true),
+        "sum" | "count" | "min" | "max" | SQUARES if runs_to_the_end => {
+            (frame.reverse(), false, true)
+        }
         _ => return Ok(call),
     };
     params.window_frame = frame;

@@ -478,6 +478,34 @@ async fn a_running_total_is_carried_though_its_rewrite_repeats_a_call() {
     }
 }
 
+/// Some sensors have one value, or none for days. The factor keeps the answers from the edge between two integers.
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn running_spreads_and_tiles_of_time_are_found_on_the_tiles() {
+    let mut rig = rig_of(files()).await;
+    let w = "OVER (PARTITION BY sensor ORDER BY ts";
+    let rows = "(SELECT *, CASE sensor % 4 WHEN 0 THEN 0.1e0 WHEN 1 THEN CASE WHEN x % 40 = 0 THEN x + 1e3 END
+                                ELSE x / 7e0 END AS y FROM t WHERE id % 3 = 0)";
+    for (call, mark) in [
+        (format!("stddev(y) {w})"), "__running_"),
+        (format!("var_pop(y) {w} DESC, id) + avg(y) {w} DESC, id)"), "__running_"),
+        (format!("var(y) {w}, id ROWS BETWEEN UNBOUNDED PRECEDING AND 1 PRECEDING)"), "__running_"),
+        (
+            format!("stddev_pop(y) {w} RANGE BETWEEN CURRENT ROW AND UNBOUNDED FOLLOWING)"),
+            "__running_",
+        ),
+        (format!("ntile(7) {w}, id)"), "__ranks_"),
+        (format!("ntile(100000) {w} DESC, id) + row_number() {w} DESC, id)"), "__ranks_"),
+    ] {
+        let sql = format!(
+            "SELECT count(it), count(nullif(it, 0)), sum(id % 101 * (it * pi())::bigint) FROM
+               (SELECT id, {call} AS it FROM {rows})"
+        );
+        let sizes = [Sizes { approach: TWO_PASSES, ..sizes(0) }];
+        let text = &plans_that_agree(&mut rig, &sql, &sizes).await[0];
+        assert!(text.contains(mark) && !text.contains("Some series to"), "{sql}\n{text}");
+    }
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
 async fn a_carried_value_is_not_worked_out_for_rows_that_a_filter_drops() {
     let mut rig = rig_of(files()).await;

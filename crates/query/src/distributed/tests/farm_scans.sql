@@ -222,3 +222,15 @@ SELECT field, started, avg(extract(epoch FROM t - started)) FROM (SELECT field, 
 -- seconds: 15
 -- How often did each station's air jump by over six times its mean step?
 SELECT sensor, count(*) FROM (SELECT sensor, step, avg(step) OVER (PARTITION BY sensor) AS usual FROM (SELECT sensor, abs(air_temp - lag(air_temp) OVER (PARTITION BY sensor ORDER BY ts)) AS step FROM readings WHERE ts >= '{from}' AND ts < '{to}') a) b WHERE step > 6 * usual GROUP BY 1 ORDER BY 1;
+
+-- question: beyond-the-spread-so-far
+-- days: 120
+-- seconds: 20
+-- How often was each station's air three deviations from its mean of the season so far?
+SELECT sensor, count(*) FROM (SELECT sensor, air_temp, avg(air_temp) OVER w AS mean, stddev(air_temp) OVER w AS spread FROM readings WHERE ts >= '{from}' AND ts < '{to}' WINDOW w AS (PARTITION BY sensor ORDER BY ts)) t WHERE abs(air_temp - mean) > 3 * spread GROUP BY 1 ORDER BY 1;
+
+-- question: quarters-of-the-record
+-- days: 120
+-- seconds: 17
+-- How wet was each station in each quarter of its readings, from the first to the last?
+SELECT sensor, quarter, avg(moisture) FROM (SELECT sensor, moisture, ntile(4) OVER (PARTITION BY sensor ORDER BY ts) AS quarter FROM readings WHERE moisture BETWEEN 0 AND 100 AND ts >= '{from}' AND ts < '{to}') t GROUP BY 1, 2 ORDER BY 1, 2;
