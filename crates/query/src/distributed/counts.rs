@@ -103,6 +103,12 @@ pub(super) fn days_of(scan: &ScanExec) -> f64 {
     (times.end.saturating_sub(times.start) as f64 / DAY_MICROS as f64).ceil().max(1.0)
 }
 
+/// The share of the rows of `scan` that its busiest series has, going by its largest copy.
+pub(super) fn busiest_series(scan: &ScanExec) -> Option<f64> {
+    let file = scan.files().iter().filter(|it| it.copy.is_some()).max_by_key(|it| it.rows)?;
+    Some(f64::from(file.copy.as_ref()?.most_rows) / file.rows as f64)
+}
+
 /// The scan of most rows in `plan`.
 pub(super) fn largest_scan(plan: &Plan) -> Option<&ScanExec> {
     let below = plan.children().into_iter().filter_map(largest_scan);

@@ -16,7 +16,7 @@ use datafusion::physical_plan::joins::{CrossJoinExec, HashJoinExec};
 use datafusion::physical_plan::repartition::RepartitionExec;
 use datafusion::physical_plan::sorts::sort::SortExec;
 
-use super::counts::{Counter, days_of, largest_scan};
+use super::counts::{Counter, busiest_series, days_of, largest_scan};
 use super::halos::KEPT_HALO_MICROS;
 use super::mark::{Mark, Route, Sharing, stage_operators};
 use super::sizes::Sizes;
@@ -170,11 +170,6 @@ impl Estimator<'_> {
 
     /// The most of its rows that `operator` keeps in one task, however many tasks there are.
     fn largest_part(&self, operator: &Plan) -> f64 {
-        let busiest_series = |scan: &ScanExec| {
-            let file =
-                scan.files().iter().filter(|it| it.copy.is_some()).max_by_key(|it| it.rows)?;
-            Some(f64::from(file.copy.as_ref()?.most_rows) / file.rows as f64)
-        };
         if let Some((Mark::Scan { sharing, .. }, scan)) = Mark::of(operator)
             && let Some(scan) = scan.downcast_ref()
         {

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use apiary_dialect::subqueries::MaterializeExec;
 use apiary_dialect::time_series::AsOfJoinExec;
-use apiary_exec::scan::expected_rows;
+use apiary_exec::scan::{effort_rows, expected_rows};
 use apiary_exec::tree::Walk;
 use apiary_planner::optimizer::as_of_by_days::are_ends_of_days;
 use apiary_planner::optimizer::low_memory::are_brackets;
@@ -17,7 +17,7 @@ use datafusion::physical_plan::aggregates::AggregateExec;
 use datafusion::physical_plan::joins::{HashJoinExec, PartitionMode};
 
 use super::Plan;
-use super::counts::Counter;
+use super::counts::{Counter, busiest_series, largest_scan};
 use super::cut::is_shared;
 use super::keys::source;
 use super::need::can_broadcast;
@@ -57,7 +57,9 @@ impl ChooseBroadcasts {
     fn choose(&self, operator: &Plan, sides: Sides) -> Result<Option<Plan>> {
         let Some(join) = operator.downcast_ref::<HashJoinExec>() else {
             let join = operator.downcast_ref::<AsOfJoinExec>();
-            let suits = are_ends_of_days(&sides.small_rows().schema()) || self.sends_parcels(sides);
+            let suits = are_ends_of_days(&sides.small_rows().schema())
+                || self.sends_parcels(sides)
+                || self.is_of_a_few_series(sides);
             return Ok(join.filter(|_| suits).map(|it| Arc::new(it.broadcasting()) as Plan));
         };
         let with_mode = |mode| join.builder().with_partition_mode(mode).build_exec().map(Some);
@@ -81,6 +83,21 @@ impl ChooseBroadcasts {
 
     fn sends_parcels(&self, sides: Sides) -> bool {
         self.0.approach().sends_parcels && suit_parcels(sides, &self.0)
+    }
+
+    /// Whether the small side is some named series that every task can hold, even if they are as busy as the busiest.
+    /// It is sent to each, so all the copies must be fewer rows than the large side has.
+    fn is_of_a_few_series(&self, sides: Sides) -> bool {
+        let (small, scanned) = (sides.small_rows(), expected_rows(sides.large_rows()));
+        let Some(scan) = largest_scan(small).filter(|it| it.is_of_few_series()) else {
+            return false;
+        };
+        let Some(busiest) = busiest_series(scan) else { return false };
+        let series = scan.named_hashes().map_or(f64::MAX, |it| it.len() as f64);
+        let most_rows = effort_rows(scan.files()) as f64 * busiest * series;
+        let rows = Counter::new(&self.0).rows(small);
+        rows.max(most_rows) <= self.0.broadcast_rows()
+            && rows * self.0.tasks_for_rows(scanned) as f64 <= scanned as f64
     }
 
     /// Whether every task can have all of the small side. DataFusion takes groups for a tenth of their rows, so every

@@ -144,6 +144,21 @@ async fn each_scan_has_the_estimate_that_is_pinned() {
     assert!(changed.is_empty(), "{}", changed.join("\n"));
 }
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn one_series_goes_whole_to_each_task_of_an_as_of_join_while_even_the_busiest_would_fit() {
+    let rig = tables(USUAL_BUSIEST).await;
+    for (end, fits) in [("1970-01-01 09:00", true), ("1970-01-08", false)] {
+        let sql = format!(
+            "SELECT field, avg(r.soil_temp - w.soil_temp) FROM (SELECT * FROM readings WHERE ts < '{end}') r ASOF JOIN
+               (SELECT ts, soil_temp FROM readings WHERE sensor = 'sensor-07' AND ts < '{end}') w ON r.ts >= w.ts GROUP BY 1"
+        );
+        let plan = rig.plan(&sql, farm(1)).await.unwrap();
+        let text = plan.explain(&rig.context()).await.unwrap();
+        let is_cut = ["AsOfJoinExec: mode=Partitioned", "__end_of_day", "Parcels of"];
+        assert_eq!(is_cut.iter().any(|it| text.contains(it)), !fits, "{text}");
+    }
+}
+
 /// One site uploads the totals of a day far more slowly than one board downloads their rows.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn rows_that_are_read_twice_stay_on_one_node_if_that_is_far_quicker() {
