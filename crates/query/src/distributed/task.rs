@@ -34,6 +34,10 @@ use super::shared_scans::SharedScans;
 use super::sizes::TaskBudget;
 use super::{Joins, Outputs, Plan, Stage, StagedPlan, by_time, relay};
 
+/// More of them, or for longer, would keep the other questions of their site waiting.
+const MOST_LINK_TAKERS_AT_A_SITE: usize = 2;
+const LINK_TAKEN_SECONDS: f64 = 1.0;
+
 /// One attempt at a task.
 #[derive(Clone, Debug)]
 pub struct Task {
@@ -81,7 +85,12 @@ impl StagedPlan {
         }
         let of = self.tasks_needed(stage, outputs);
         let read_bytes = self.share_of_bytes_read(stage, of, &inputs);
-        let mut binder = Binder::new(self, inputs, bucket);
+        let rows = inputs.values().flat_map(|it| &it.0).flat_map(|it| &it.rows);
+        let bytes: u64 = rows.flat_map(|it| &it.objects).flat_map(|it| &it.bucket_bytes).sum();
+        // A relay knows only its own part of the input.
+        let input_bytes = if relay.is_some() { bytes * of as u64 } else { bytes };
+        let link = self.takes_the_link(stage, of, input_bytes).then(|| bucket.taking_the_link());
+        let mut binder = Binder::new(self, inputs, link.as_ref().unwrap_or(bucket));
         let tiling = SharedScans::of(top).tiling(&self.sizes);
         binder.scans = OwnScans::new(self, (stage, index), part, tiling)?;
         let mut output = Output {
@@ -149,6 +158,16 @@ impl StagedPlan {
         output.coverage = binder.coverage(context).await?;
         loan.give_back();
         Ok(output.encode())
+    }
+
+    /// Whether so many `tasks` of `stage` may [take their links](Bucket::taking_the_link) for inputs of so many bytes.
+    /// Paced, a board that is alone at its site fetches at a tenth of the link's speed, while all others wait for it.
+    pub(super) fn takes_the_link(&self, stage: usize, tasks: usize, input_bytes: u64) -> bool {
+        let sites = self.sizes.sites();
+        let link_bytes = tasks.min(sites) as f64 * self.sizes.speeds.down_bytes;
+        self.stages[stage].scan_tasks == 0
+            && tasks <= MOST_LINK_TAKERS_AT_A_SITE * sites
+            && input_bytes as f64 <= LINK_TAKEN_SECONDS * link_bytes
     }
 
     /// The rows of the answer, once [`Self::can_answer`] holds for `outputs`. Fails before the

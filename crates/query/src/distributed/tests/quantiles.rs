@@ -119,3 +119,14 @@ async fn small_groups_take_no_third_pass_however_many_they_are() {
         assert_eq!(passes_of(&rig.plan(&sql, sizes).await.unwrap()), passes, "{sql}");
     }
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn only_the_few_readers_of_some_megabytes_take_their_links() {
+    let rig = history(4_320, 1_200, 3_000_000, 3).await;
+    let plan = rig.plan("SELECT field, median(x) FROM t GROUP BY 1", farm(1)).await.unwrap();
+    let (scan, last) = (0, plan.stages().len() - 1);
+    assert!(plan.takes_the_link(last, 18, 40 << 20));
+    for (stage, tasks, bytes) in [(scan, 18, 0), (last, 256, 40 << 20), (last, 64, 2 << 30)] {
+        assert!(!plan.takes_the_link(stage, tasks, bytes), "{tasks} tasks of stage {stage}");
+    }
+}
