@@ -389,34 +389,40 @@ impl Shared {
         Ok(())
     }
 
-    /// Work is addressed to disks, so nodes whose cards are copies of one would count as one. All but the first in
-    /// order of id therefore draw another number, and join again with that.
+    /// Work is addressed to disks, so nodes whose cards are copies of one would count as one. Whoever finds such a
+    /// *twin* in the roster as it joins therefore draws another number, and joins again with that. A twin that
+    /// comes later finds this node, and so is left to give way itself.
     async fn keep_disk_apart(&self) {
-        let env = self.bucket.env();
         while let Some(disk) = self.disk.read(|disk| *disk) {
-            let first_twin = |roster: &Roster| {
-                let first = roster.alive().find(|node| node.disk == Some(disk))?.id;
-                (first < self.lease.lock().node()).then_some(first)
-            };
-            let roster = self.roster.cached();
-            let Some(twin) = first_twin(&roster) else {
-                self.roster.until(|now| !Arc::ptr_eq(now, &roster)).await;
-                continue;
-            };
-            let mut beats = BTreeSet::new();
-            while beats.len() <= BEATS_OF_THE_LIVING
-                && first_twin(&self.roster.cached()) == Some(twin)
-            {
-                beats.extend(self.fencer.last_beat(twin).await.ok().flatten().map(|beat| beat.at));
-                env.sleep(env.jitter(LOOK_AT_TWIN_EVERY)).await;
+            self.roster.until(|roster| roster.lists_alive(self.lease.lock().node())).await;
+            let (roster, lease) = (self.roster.cached(), self.lease.lock().clone());
+            let twins = roster.alive().filter(|it| it.disk == Some(disk) && it.id != lease.node());
+            for twin in Vec::from_iter(twins.map(|it| it.id)) {
+                // Two that joined together find each other, and the lesser id stays because it waits longer.
+                let beats = BEATS_OF_THE_LIVING * if twin < lease.node() { 1 } else { 2 };
+                if self.beats_more_often_than(twin, beats).await {
+                    tracing::warn!(%twin, "the cache directory is a copy of another node's; joining again");
+                    self.disk.change(|disk| *disk = Some(self.bucket.env().random_u64() as u32));
+                    self.lease.lock().abandon();
+                    break;
+                }
             }
-            if beats.len() > BEATS_OF_THE_LIVING {
-                tracing::warn!(%twin, "the cache directory is a copy of another node's; joining again");
-                self.disk.change(|disk| *disk = Some(env.random_u64() as u32));
-                self.lease.lock().abandon();
-            }
+            let has_gone = |now: &Arc<Roster>| {
+                !now.lists_alive(lease.node()) || self.lease.lock().node() != lease.node()
+            };
+            self.roster.until(has_gone).await;
         }
         std::future::pending().await
+    }
+
+    /// Waits until more than so many `beats` of `node` have been seen, or it is no longer listed as alive.
+    async fn beats_more_often_than(&self, node: NodeId, beats: usize) -> bool {
+        let (env, mut seen) = (self.bucket.env(), BTreeSet::new());
+        while seen.len() <= beats && self.roster.cached().lists_alive(node) {
+            seen.extend(self.fencer.last_beat(node).await.ok().flatten().map(|beat| beat.at));
+            env.sleep(env.jitter(LOOK_AT_TWIN_EVERY)).await;
+        }
+        seen.len() > beats
     }
 
     async fn keep_roster_fresh(&self) {

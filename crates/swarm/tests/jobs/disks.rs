@@ -68,6 +68,24 @@ async fn nodes_whose_cards_are_copies_of_one_run_each_task_once_and_come_to_coun
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_node_that_starts_with_a_copy_of_a_card_gives_way_whichever_id_is_greater() {
+    const PAIRS: usize = 8;
+    let swarm = swarm_with(0..PAIRS as u32, None).await;
+    for disk in 0..PAIRS as u32 {
+        swarm.add_node_with(Build::default(), Some(disk));
+    }
+    let ids = Vec::from_iter((0..2 * PAIRS).map(|node| swarm.id(node)));
+    assert_eq!(BTreeSet::from_iter((0..PAIRS).map(|it| ids[it] < ids[it + PAIRS])).len(), 2);
+
+    swarm.env().sleep(secs(600.0)).await;
+    for (original, id) in ids.into_iter().enumerate().take(PAIRS) {
+        let disk = Some(original as u32);
+        assert_eq!((swarm.id(original), swarm.node(original).member.disk()), (id, disk));
+        assert_ne!(swarm.node(original + PAIRS).member.disk(), disk);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_job_that_is_joined_after_a_power_cut_does_not_wait_for_the_old_ids_to_expire() {
     let swarm = swarm_with(0..5, None).await;
     let sum = Sum { ends_early: true, cached_bytes: 1 << 20, ..Sum::of(5, 3.0) };

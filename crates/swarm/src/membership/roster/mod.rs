@@ -110,6 +110,10 @@ impl Roster {
         self.position(id).ok().map(|index| &self.nodes[index])
     }
 
+    pub(crate) fn lists_alive(&self, id: NodeId) -> bool {
+        self.node(id).is_some_and(|node| node.state == NodeState::Alive)
+    }
+
     fn position(&self, id: NodeId) -> std::result::Result<usize, usize> {
         self.nodes.binary_search_by_key(&id, |node| node.id)
     }
