@@ -25,9 +25,10 @@ pub struct Member {
     /// The time of its lines that have none.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub arrived_nanos: Option<i64>,
-    /// Its lines have just been given their times. They cannot be a repeat, so the table need not remember them.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub is_new: bool,
+    /// Where the lines begin and end that have just been given their times, in order and counted from its own start.
+    /// They are added even if it is a repeat, and the table knows it again by its other lines.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub stamped: Vec<(usize, usize)>,
 }
 
 impl Manifest {

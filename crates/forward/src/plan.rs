@@ -153,17 +153,8 @@ impl Parcel {
             match &record.batch.body {
                 Body::Points(_) => {
                     has_points = true;
-                    // Those with their own times come first, since they are the same if the batch is sent again.
-                    for is_new in [false, true] {
-                        let start = body.len();
-                        let lines = self.points_in(record).flat_map(Points::iter);
-                        write_points((lines, is_new), record, booted_nanos, body, &mut withheld);
-                        manifest.push(Member {
-                            bytes: body.len() - start,
-                            is_new,
-                            ..Member::default()
-                        });
-                    }
+                    let lines = self.points_in(record).flat_map(Points::iter);
+                    manifest.push(write_points(lines, record, booted_nanos, body, &mut withheld));
                 }
                 Body::Rows { header, rows } => {
                     if body.is_empty() && !header.is_empty() {
@@ -186,7 +177,7 @@ impl Parcel {
                     } else {
                         body.extend_from_slice(bytes);
                         let (bytes, key) = (bytes.len(), key.clone());
-                        manifest.push(Member { bytes, key, arrived_nanos, is_new: false });
+                        manifest.push(Member { bytes, key, arrived_nanos, stamped: Vec::new() });
                     }
                     request.arrived_nanos = arrived_nanos.filter(|_| is_alone);
                     if let Some(key) = key.as_ref().filter(|_| is_alone) {
@@ -201,17 +192,17 @@ impl Parcel {
     }
 }
 
-/// Writes those of a batch's `lines` that get their times here if `are_new`, and else the others.
+/// Writes a batch's `lines` in their order, and says what they are in the `body`.
 fn write_points<'a>(
-    (lines, are_new): (impl Iterator<Item = (&'a [u8], Time)>, bool),
+    lines: impl Iterator<Item = (&'a [u8], Time)>,
     Record { arrival, batch, .. }: &Record,
     booted_nanos: Option<i64>,
     body: &mut Vec<u8>,
     withheld: &mut Withheld,
-) {
-    let arrived = arrival.time(booted_nanos);
-    let lines = (0..).zip(lines).filter(|(_, it)| matches!(it.1, Time::OfArrival) == are_new);
-    for (count, (nth, (text, time))) in lines.enumerate() {
+) -> Member {
+    let (arrived, start) = (arrival.time(booted_nanos), body.len());
+    let (mut member, mut lacks_heading) = (Member::default(), true);
+    for (nth, (text, time)) in (0..).zip(lines) {
         let (out, nanos) = match (time, arrived) {
             (Time::Given(nanos), _)
                 if batch.is_local
@@ -224,7 +215,7 @@ fn write_points<'a>(
             (Time::Given(nanos), _) => (&mut *body, Some(nanos)),
             (Time::OfArrival, Some(nanos)) => (&mut *body, Some(nanos + nth)),
             (Time::OfArrival, None) => {
-                if count == 0 {
+                if std::mem::take(&mut lacks_heading) {
                     let uptime = arrival.reading.uptime_nanos;
                     withheld.untimed.extend(format!("# {uptime} ns after the boot\n").bytes());
                 }
@@ -237,5 +228,12 @@ fn write_points<'a>(
             write!(out, " {nanos}").expect("a vector takes anything");
         }
         out.push(b'\n');
+        let line = (member.bytes, body.len() - start);
+        member.bytes = line.1;
+        if matches!((time, arrived), (Time::OfArrival, Some(_))) {
+            let before = member.stamped.pop_if(|it| it.1 == line.0);
+            member.stamped.push((before.unwrap_or(line).0, line.1));
+        }
     }
+    member
 }

@@ -219,6 +219,23 @@ class Queue(unittest.TestCase):
         shed.drain()
         self.assertEqual((sql("SELECT mm FROM again"), shed.set_aside()), ([(7,)], {}))
 
+    def test_lines_with_and_without_times_keep_their_order_under_a_key(self) -> None:
+        # A line is its sensor, its value, and perhaps its time.
+        batches = ["a 1, a 2 5", "b 1 5, b 2", "c 1 5, c 2, c 1 5", "d 1, d 2 5, e 3 5, e 4, d 5 4", "f 1", "f 2 5"]
+        shed = Forwarder(self, "down")
+        for table in "direct", "ordered":
+            sql(f"CREATE TABLE {table} (time TIMESTAMP, s VARCHAR PRIMARY KEY, n DOUBLE)")
+            for batch in batches:
+                body = "\n".join(f"{table},s={line[0]} n={line[2:]}" for line in batch.split(", "))
+                if table == "direct":
+                    self.assertEqual(call(URLS[0] + "/api/v2/write", body.encode())[0], 204)
+                else:
+                    shed.queue("/api/v2/write", body)
+        shed.drain()
+        last = [("a", 2), ("b", 2), ("c", 1), ("d", 5), ("e", 4), ("f", 2)]
+        for table in "direct", "ordered":
+            self.assertEqual(sql(f"SELECT s, n FROM {table} ORDER BY s"), last, table)
+
     def test_batches_that_come_again_and_again_are_still_gathered(self) -> None:
         shed = Forwarder(self)
         for turn in range(2):
@@ -283,6 +300,8 @@ class Queue(unittest.TestCase):
             [{"bytes": 3}],
             [{"bytes": 2**64 - 1}] * 2,
             [{"bytes": 4, "key": ""}],
+            [{"bytes": 4, "stamped": [[2, 5]]}],
+            [{"bytes": 4, "stamped": [[2, 4], [0, 2]]}],
             [{"bytes": 0}] * 20_000,
         ):
             for path in "/v1/tables/manifest/rows", "/api/v2/write":

@@ -41,6 +41,10 @@ impl Gathering {
         } else if keys.any(|it| it.is_empty() || it.len() > LONGEST_KEY_BYTES || it.contains('\n'))
         {
             return Err(refuse("has a key that no header could have").into());
+        } else if !batches.iter().all(|it| {
+            it.stamped.iter().flat_map(|&(start, end)| [start, end]).chain([it.bytes]).is_sorted()
+        }) {
+            return Err(refuse("has stamped lines that are out of order or of their batch").into());
         }
         let mut end = header_bytes;
         let batches = Vec::from_iter(batches.into_iter().map(|batch| {
@@ -67,6 +71,13 @@ impl Gathering {
     /// Which batch has the byte at this place.
     pub(super) fn batch_at(&self, place: u32) -> usize {
         self.batches.partition_point(|it| it.0.end <= place as usize)
+    }
+
+    /// Whether that byte is in a line that a forwarder gave its time.
+    pub(super) fn is_stamped(&self, place: u32) -> bool {
+        let (range, Member { stamped, .. }) = &self.batches[self.batch_at(place)];
+        let place = place as usize - range.start;
+        stamped.get(stamped.partition_point(|it| it.1 <= place)).is_some_and(|it| it.0 <= place)
     }
 }
 

@@ -164,8 +164,7 @@ impl Ingest {
         self.look_up(table, &batches.keys_of_good_lines, &mut earlier).await?;
         let append = |places: Vec<usize>| -> BoxFuture<'_, Appended> {
             Box::pin(async move {
-                let counts =
-                    Vec::from_iter(places.iter().map(|&it| (batches.keys[it], batches.counts[it])));
+                let counts = batches.keys_and_counts(&places);
                 let is_new = |at| {
                     let (place, is_first) = batches.place_of(points, at);
                     is_first && places.binary_search(&place).is_ok()
@@ -214,27 +213,40 @@ impl Ingest {
     }
 }
 
-/// The different batches that have lines for one table.
+/// The different batches that have lines for one table. The lines that a forwarder has stamped cannot be a repeat,
+/// so they count as a batch of their own, after the rest of theirs.
 #[derive(Default)]
 struct LineBatches {
     keys: Vec<Option<IdempotencyKey>>,
     /// Of those that have bad lines, since the others may have come by themselves.
     keys_of_good_lines: Vec<Option<IdempotencyKey>>,
-    counts: Vec<u64>,
-    /// For each batch of the request, its place among these, and whether it is the first of its kind.
-    places: BTreeMap<usize, (usize, bool)>,
+    /// The number of each in the request, and its count of lines.
+    counts: Vec<(usize, u64)>,
+    /// For the lines of each batch of the request that are stamped or not, their place among these, and whether they
+    /// are the first of their kind.
+    places: BTreeMap<(usize, bool), (usize, bool)>,
 }
 
 impl LineBatches {
     fn of(points: &Points, sent: &Points) -> LineBatches {
         let (mut batches, mut seen) = (LineBatches::default(), HashMap::new());
         let gathering = points.gathering().expect("they have been gathered");
-        for (number, (range, batch)) in gathering.batches.iter().enumerate() {
-            let (good, all) = (points.within(range), sent.within(range));
+        let numbered = gathering.batches.iter().enumerate();
+        for ((number, (range, batch)), is_stamped) in
+            numbered.flat_map(|it| [(it, false), (it, true)])
+        {
+            let part_of = |points: &Points| {
+                let lines = points.within(range);
+                lines.filter(|at| lines.is_stamped(at) == is_stamped)
+            };
+            if is_stamped && batch.stamped.is_empty() {
+                continue;
+            }
+            let (good, all) = (part_of(points), part_of(sent));
             if good.count() == 0 {
                 continue;
             }
-            let is_known_again = !batch.is_new && (batch.key.is_some() || all.untimed() == 0);
+            let is_known_again = !is_stamped && (batch.key.is_some() || all.untimed() == 0);
             let key_of =
                 |lines| is_known_again.then(|| resend_keys(lines, batch.key.as_deref()).0)?;
             let next = batches.keys.len();
@@ -242,19 +254,25 @@ impl LineBatches {
                 true => *seen.entry((&batch.key, all.digest())).or_insert(next),
                 false => next,
             };
-            batches.places.insert(number, (place, place == next));
+            batches.places.insert((number, is_stamped), (place, place == next));
             if place == next {
                 batches.keys.push(key_of(&all));
                 batches
                     .keys_of_good_lines
                     .push((good.count() < all.count()).then(|| key_of(&good)).flatten());
-                batches.counts.push(good.count() as u64);
+                batches.counts.push((number, good.count() as u64));
             }
         }
         batches
     }
 
+    /// Of those at `places`, with the stamped lines back in their batches.
+    fn keys_and_counts(&self, places: &[usize]) -> Vec<(Option<IdempotencyKey>, u64)> {
+        let batches = places.chunk_by(|&a, &b| self.counts[a].0 == self.counts[b].0);
+        batches.map(|it| (self.keys[it[0]], it.iter().map(|&at| self.counts[at].1).sum())).collect()
+    }
+
     fn place_of(&self, points: &Points, at: usize) -> (usize, bool) {
-        self.places[&points.batch_of(at)]
+        self.places[&(points.batch_of(at), points.is_stamped(at))]
     }
 }

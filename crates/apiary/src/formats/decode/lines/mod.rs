@@ -179,6 +179,11 @@ impl Points {
         self.gathering().map_or(0, |it| it.batch_at(self.spans[at].start))
     }
 
+    /// Whether the one at this place has its time from a forwarder.
+    pub fn is_stamped(&self, at: usize) -> bool {
+        self.gathering().is_some_and(|it| it.is_stamped(self.spans[at].start))
+    }
+
     /// Those that lie in this part of their body.
     pub fn within(&self, part: &Range<usize>) -> Points {
         let place = |byte| self.spans.partition_point(|it| (it.start as usize) < byte);
