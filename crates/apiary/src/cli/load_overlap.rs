@@ -14,7 +14,7 @@ use super::load_history::{History, Known};
 use super::load_unsent::{File, groups_of};
 use super::split::Part;
 use crate::load_record::overlap::{Overlap, Seam, split_at};
-use crate::load_record::sensors::has_neighbour;
+use crate::load_record::sensors::{has_neighbour, has_rivals};
 use crate::load_record::{LoadRecord, Values, places};
 
 impl History {
@@ -88,10 +88,18 @@ impl History {
         let compare = move |file: &File| {
             let groups = || groups_of(file.parts(), &file.schema);
             let has_some = Overlap::is_any_after(|| Ok(groups()), known, &mut table)?;
+            let mut is_rivalled = false;
+            for rest in split_at(groups(), known).take_while(|_| only_new && !has_some) {
+                let (_, rest) = rest?;
+                let all = BooleanArray::from(vec![true; rest.num_rows()]);
+                is_rivalled = is_rivalled || has_rivals(&rest, &all, &mut table)?.contains(&true);
+            }
             let own = split_at(groups(), known).map_while(|it| Some(it.ok()?.0));
             let own = own.take_while(|it| it.num_rows() > 0);
-            let last = (has_some && only_new).then(|| own.last()).flatten();
-            Ok((has_some, last.map_or(Ok(false), |it| has_neighbour(&it, &mut table))?))
+            let last = (has_some && only_new || is_rivalled).then(|| own.last()).flatten();
+            let has_neighbour = last.map_or(Ok(false), |it| has_neighbour(&it, &mut table))?;
+            // Other values for its times are a neighbour's, if it has had one all along.
+            Ok((has_some || is_rivalled && !has_neighbour, has_some && has_neighbour))
         };
         let (has_some, has_neighbour) = file.run(compare).await.context(CANNOT_TELL)?;
         ensure!(

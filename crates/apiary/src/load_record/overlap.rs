@@ -112,6 +112,7 @@ impl Overlap {
     }
 
     /// Whether the table has any of what follows the `known` first rows of a file, more often than those have it.
+    /// Rows that say their time and series go by those, since their other values may have been corrected.
     pub(crate) fn is_any_after<Groups: Iterator<Item = Result<RecordBatch>>>(
         groups: impl Fn() -> Result<Groups>,
         known: u64,
@@ -119,10 +120,12 @@ impl Overlap {
     ) -> Result<bool> {
         for rest in split_at(groups()?, known) {
             let (_, rest) = rest?;
-            if rest.num_rows() > 0 && table.count_within(&rest)? > 0 {
+            let columns = time_and_series(&rest, &table.facts.series)
+                .unwrap_or_else(|| Vec::from_iter(0..rest.num_columns()));
+            if rest.num_rows() > 0 && table.count_within(&rest.project(&columns)?)? > 0 {
                 let own = split_at(groups()?, known).map(|it| Ok(it?.0));
                 let own = own.take_while(|it| !it.as_ref().is_ok_and(|it| it.num_rows() == 0));
-                if table.has_more_of(&rest, own, &Vec::from_iter(0..rest.num_columns()))? {
+                if table.has_more_of(&rest, own, &columns)? {
                     return Ok(true);
                 }
             }
@@ -163,6 +166,14 @@ pub(crate) fn split_at(
         first -= count as u64;
         Ok((rows.slice(0, count), rows.slice(count, rows.num_rows() - count)))
     })
+}
+
+/// The columns that have those, if each of `rows` has a time and a value of the `series`.
+fn time_and_series(rows: &RecordBatch, series: &[String]) -> Option<Vec<usize>> {
+    let time = time_column(rows).filter(|&at| rows.column(at).null_count() == 0)?;
+    let names = Vec::from_iter(series.iter().filter_map(|it| rows.schema_ref().index_of(it).ok()));
+    let is_named = |row| names.iter().any(|&at| rows.column(at).is_valid(row));
+    (0..rows.num_rows()).all(is_named).then(|| [vec![time], names.clone()].concat())
 }
 
 /// The first column of times that has any.

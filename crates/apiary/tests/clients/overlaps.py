@@ -299,9 +299,21 @@ class Overlaps(WithFiles):
     def test_only_new_compares_the_rest_of_a_grown_copy(self):
         self.grow_over_corrected_rows("t.quarter.csv")
 
-    @unittest.expectedFailure
     def test_only_new_compares_the_rest_of_a_grown_file(self):
         self.grow_over_corrected_rows("t.csv")
+
+    def test_a_file_that_grows_over_corrected_rows_of_its_series_is_in_doubt(self) -> None:
+        self.create(options=SERIES)
+        self.load(export(range(10)))
+        self.load(export(range(10, 20)), "t.february.csv")
+        sql("UPDATE t SET v = v + 1")
+        self.is_in_doubt(export(range(30)))
+        self.load(export(range(30)), "t.csv", "--only-new")
+        self.has_once(90)
+        # Neither another series nor the file's own reading of the same time is a reason to ask.
+        self.load(export(range(40), [9]), "t.other.csv")
+        self.load(export(range(30)) + "2026-01-02 05:00:00,2,-1\n" + export([30]).removeprefix("ts,s,v\n"))
+        self.assertEqual(column("SELECT count(*) FROM t"), [90 + 40 + 1 + 3])
 
     def test_only_new_drops_no_dry_hours_of_two_gauges_that_grow(self):
         def rain(gauge, hours):
