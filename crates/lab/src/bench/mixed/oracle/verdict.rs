@@ -361,8 +361,10 @@ impl fmt::Display for Verdict {
                 error.lines().next().unwrap_or_default()
             )?;
         }
-        for Finding { spelling, fault, .. } in self.wrong.iter().chain(&self.in_doubt).take(20) {
-            writeln!(out, "{spelling}: {fault}")?;
+        for (verdict, findings) in [("WRONG", &self.wrong), ("IN DOUBT", &self.in_doubt)] {
+            for Finding { spelling, sql, versions, fault } in findings.iter().take(20) {
+                writeln!(out, "{verdict} {spelling} at {versions:?}: {fault}\n    {sql}")?;
+            }
         }
         write!(out, "wrong {}, in doubt {}", self.wrong.len(), self.in_doubt.len())
     }
