@@ -220,6 +220,36 @@ async fn a_question_about_the_present_asks_for_the_new_files_without_waiting_for
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_batch_that_no_list_names_is_asked_for_before_its_version_is_read() {
+    let (store, table) = (store(), TableName::parse("t").unwrap());
+    let (writer, reader) = (Node::start(&store), Node::start(&store));
+    busy_table(&writer, 0..70).await;
+    writer.link.hold_back(|verb, key| verb == Verb::Put && key == "hints/t/manifest-list");
+    make_distant(&reader).await;
+    let sql = "SELECT count(x) FROM t WHERE ts > '2020-01-01' AND x > 0";
+    // A node guesses only soon after its last reading, which a busy machine can spoil.
+    for batch in 70..75 {
+        reader.ask(sql).await.unwrap();
+        busy_table(&writer, batch..batch + 1).await;
+        let written = writer.tables.snapshot(&table).await.unwrap();
+        let newest = &written.newest_files().next().unwrap().key;
+        let mut reads = watch(&reader, |key| key.contains("/_delta_log/"));
+        let guessed = async {
+            let asked = async { while reads.recv().await.unwrap() != *newest {} };
+            let asked = reader.bucket.env().timeout(Duration::from_secs(3), asked).await;
+            reader.link.heal();
+            asked.is_some()
+        };
+        let (answer, is_guessed) = tokio::join!(reader.ask(sql), guessed);
+        assert_eq!(answer.unwrap(), [(4 * (batch + 1)).to_string()]);
+        if is_guessed {
+            return;
+        }
+    }
+    panic!("the newest file was asked for only after its version");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_question_about_the_present_of_a_quiet_table_reads_nothing_ahead_by_old_packs() {
     let store = store();
     let (writer, reader) = (Node::start(&store), Node::start(&store));

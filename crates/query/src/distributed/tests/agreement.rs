@@ -15,6 +15,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use super::rig::{Rig, Rows, approach, forced, rows, speeds};
+use crate::distributed::choice::Approach;
 use crate::distributed::sizes::Sizes;
 use crate::distributed::{Home, Joins};
 
@@ -82,8 +83,23 @@ enum Verdict {
 async fn judge(rig: &Rig, plain: &SessionContext, seed: u64) -> Result<Verdict, String> {
     let query = random::query(seed);
     let Ok(expected) = ask(plain, &query.sql).await else { return Ok(Verdict::Unanswerable) };
+    let sizes = random_sizes(seed);
+    // Few queries have a plan of two passes, so that is tried whichever approach the seed has.
+    if !sizes.approach().reads_twice && rig.has_two_passes(&query.sql, &sizes).await {
+        let approach = Some(Approach { reads_twice: true, ..sizes.approach() });
+        judge_with(rig, (seed, Sizes { approach, ..sizes.clone() }), expected.clone()).await?;
+    }
+    judge_with(rig, (seed, sizes), expected).await
+}
+
+async fn judge_with(
+    rig: &Rig,
+    (seed, sizes): (u64, Sizes),
+    expected: Rows,
+) -> Result<Verdict, String> {
+    let query = random::query(seed);
     let staged = async {
-        let plan = rig.plan(&query.sql, random_sizes(seed)).await?;
+        let plan = rig.plan(&query.sql, sizes.clone()).await?;
         let outputs = rig.run(&plan).await?;
         Result::<_>::Ok((rig.answer(&plan, &outputs).await?, outputs.values().flatten().count()))
     };
@@ -96,7 +112,7 @@ async fn judge(rig: &Rig, plain: &SessionContext, seed: u64) -> Result<Verdict, 
     };
     // Tells our own mistakes from those that DataFusion makes with several threads.
     let uncut = async {
-        let plan = rig.uncut(&query.sql, &random_sizes(seed)).await?;
+        let plan = rig.uncut(&query.sql, &sizes).await?;
         datafusion::physical_plan::collect(plan, rig.context()).await
     };
     let uncut = match uncut.await {

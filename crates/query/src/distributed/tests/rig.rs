@@ -241,6 +241,15 @@ impl Rig {
             .await
     }
 
+    pub(super) async fn has_two_passes(&self, sql: &str, sizes: &Sizes) -> bool {
+        let rewritten = async {
+            let draft =
+                Draft::new(self.planning(), parse(sql, &Default::default())?, sizes).await?;
+            crate::distributed::two_passes::rewrite(draft.state(), &draft.query, sizes)
+        };
+        !matches!(rewritten.await, Ok(None))
+    }
+
     /// The rows of `sql` without any task.
     pub(super) async fn on_one_node(&self, sql: &str) -> Rows {
         // DataFusion's own parser lacks this form of the as-of join, and its time zones mean something else.

@@ -146,17 +146,28 @@ async fn a_pack_that_holds_anothers_bytes_costs_only_time() {
         let mut parts = node.store.contents("packs/");
         let index = Index::decode(&parts["packs/readings/index.1"]).unwrap();
         let stem = index.0[0].key(0).replace("0.parquet", "");
-        parts.retain(|key, _| key.starts_with(&stem));
-        twins.push((node, parts));
+        parts.retain(|key, _| key.ends_with(".parquet"));
+        let (plain, open) = parts.into_iter().partition(|it| it.0.starts_with(&stem));
+        twins.push((node, [plain, open]));
     }
-    let [(ours, our_parts), (_, their_parts)] = &twins[..] else { unreachable!() };
-    // Any other would be noticed by its size.
-    let mut pairs = Vec::from_iter(our_parts.iter().zip(their_parts.values()));
-    pairs.retain(|((_, old), new)| old.len() == new.len());
-    assert!(!pairs.is_empty(), "no two parts have one size");
-    for ((key, _), new) in pairs {
-        ours.bucket.put(key, new.clone()).await.unwrap();
+    let [(ours, our_parts), (_, their_parts)]: &[(_, [Vec<_>; 2])] = &twins else { unreachable!() };
+    for (our_parts, their_parts) in our_parts.iter().zip(their_parts) {
+        // Any other would be noticed by its size.
+        let mut swapped = 0;
+        for (key, old) in our_parts {
+            let is_alike = |it: &&(String, bytes::Bytes)| it.1.len() == old.len() && it.1 != old;
+            if let Some((_, new)) = their_parts.iter().find(is_alike) {
+                ours.bucket.put(key, new.clone()).await.unwrap();
+                swapped += 1;
+            }
+        }
+        assert!(swapped > 0, "no two of {} parts have one size", our_parts.len());
     }
+    let node = Node::start(&ours.store);
+    let latest = "SELECT DISTINCT ON (sensor) moisture FROM readings ORDER BY sensor, ts DESC";
+    let plan = explain(&node, latest).await;
+    assert!(plan.contains("9 files: latest rows, packed"), "{plan}");
+    assert_eq!(node.ask(latest).await.unwrap(), ["2.0"]);
     let (node, sql) = (Node::start(&ours.store), "SELECT sum(moisture) FROM readings");
     assert!(explain(&node, sql).await.contains("packed"));
     assert_eq!(node.ask(sql).await.unwrap(), ["361818.0"]);
