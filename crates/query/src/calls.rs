@@ -47,6 +47,7 @@ fn handlers() -> Vec<Handler> {
         handler::<write::CheckMaterialized>(),
         handler::<write::DescribeQuery>(),
         handler::<write::FindCandidates>(),
+        handler::<write::FindUnmerged>(),
         handler::<write::PlanAlteration>(),
         handler::<write::PlanColumns>(),
         handler::<write::PlanConflictUpdate>(),

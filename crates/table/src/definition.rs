@@ -1,5 +1,6 @@
 //! What a table is: its columns and options.
 
+mod ancestors;
 mod column_changes;
 mod first_columns;
 mod former_names;
@@ -16,19 +17,19 @@ use arrow::datatypes::{DataType, Date32Type, Field, Schema, SchemaRef, Timestamp
 use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 
+pub(crate) use self::ancestors::{Ancestor, retain_with_keys};
+pub use self::ancestors::{Inheritance, Provenance};
 pub use self::column_changes::ColumnChange;
 pub(crate) use self::column_changes::Conversion;
 pub(crate) use self::first_columns::FirstColumns;
-pub(crate) use self::lineage::Ancestors;
 pub(crate) use self::lineage::Branches;
-pub use self::lineage::Provenance;
 use crate::delta::actions::{Format, Metadata};
 use crate::delta::schema;
 use crate::length_of_time::length_of_time;
 use crate::line_names::OlderRows;
 use crate::materialized::expired_keys::Companion;
 use crate::materialized::{Expiries, MISSING_ROWS, Step};
-use crate::{AlertState, Error, LineNames, Result, TableName, Version, View};
+use crate::{AlertState, Error, LineNames, Result, Version, View};
 
 /// The most columns that a table can have.
 pub const MOST_COLUMNS: usize = 1_024;
@@ -216,9 +217,9 @@ pub struct Alteration {
     alert_state: Option<Box<AlertState>>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     expiry: Option<Box<Step>>,
-    /// The table's name, and those whose rows it has been given. Only a transaction holds this.
+    /// The tables whose rows it has been given. Only a transaction holds this.
     #[serde(skip)]
-    ancestors: Option<Box<(TableName, Ancestors)>>,
+    ancestors: Option<Box<Inheritance>>,
 }
 
 /// A primary key that is to be added to a table.
@@ -235,8 +236,8 @@ impl Alteration {
         Alteration { alert_state: Some(Box::new(next)), ..Alteration::default() }
     }
 
-    pub(crate) fn of_ancestors(name: TableName, more: Ancestors) -> Alteration {
-        Alteration { ancestors: Some(Box::new((name, more))), ..Alteration::default() }
+    pub(crate) fn of_ancestors(change: Inheritance) -> Alteration {
+        Alteration { ancestors: Some(Box::new(change)), ..Alteration::default() }
     }
 
     pub(crate) fn of_expiry(step: Step) -> Alteration {
@@ -473,9 +474,7 @@ impl Definition {
     pub fn altered(&self, alteration: &Alteration) -> Result<Definition> {
         match (self.view(), &alteration.alert_state) {
             _ if let Some(step) = &alteration.expiry => return step.apply_to(self),
-            _ if let Some((name, more)) = alteration.ancestors.as_deref() => {
-                return self.with_more_ancestors(name, more);
-            }
+            _ if let Some(change) = &alteration.ancestors => return self.inheriting_late(change),
             (None, None) => {}
             (Some(view), None) if view.materialized.is_some() => {
                 return self.with_options_of_view(view, alteration);

@@ -51,8 +51,8 @@ pub use data_file::{
     ValueSizes, WholeChecksum, encodings, row_bytes,
 };
 pub use definition::{
-    Alteration, ColumnChange, Definition, KEY_NAME, MOST_COLUMN_NAME_BYTES, MOST_COLUMNS,
-    NANOS_COLUMN, NewKey, Provenance, TableOptions, check_columns, check_definition,
+    Alteration, ColumnChange, Definition, Inheritance, KEY_NAME, MOST_COLUMN_NAME_BYTES,
+    MOST_COLUMNS, NANOS_COLUMN, NewKey, Provenance, TableOptions, check_columns, check_definition,
     is_banned_in_column_name,
 };
 pub use delta::schema::{
@@ -81,7 +81,7 @@ pub use rewrite::{
 };
 pub use snapshot::{Fold, Outline, Section, Snapshot, SnapshotChanges, StoredFold};
 pub use tables::Tables;
-pub use transaction::{Originals, Reply, Savepoint, Transaction};
+pub use transaction::{Reply, Savepoint, Transaction};
 pub use upgrade::delete_obsolete_objects;
 pub use upsert::compare::{Likeness, PointId, Removal};
 pub use upsert::key::DEFAULT_TIME_COLUMN;

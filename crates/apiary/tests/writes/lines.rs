@@ -469,9 +469,15 @@ async fn a_list_of_sensors_hands_down_no_keys_of_their_readings() {
     send().await;
     ask("INSERT INTO filled SELECT DISTINCT sensor FROM t").await;
     ask("CREATE TABLE made AS SELECT DISTINCT sensor FROM t").await;
+    ask("CREATE TABLE merged (sensor INT PRIMARY KEY)").await;
+    ask("INSERT INTO merged SELECT sensor FROM t ON CONFLICT DO NOTHING").await;
     ask("DROP TABLE t").await;
     ask("CREATE TABLE t (sensor INT, v INT)").await;
     ask("INSERT INTO t SELECT sensor, 0 FROM filled JOIN made USING (sensor)").await;
+    send().await;
+    assert_eq!(ask("SELECT v FROM t ORDER BY v").await, ["0", "5"]);
+    ask("CREATE OR REPLACE TABLE t AS SELECT sensor, 0 AS v FROM made JOIN merged USING (sensor)")
+        .await;
     send().await;
     assert_eq!(ask("SELECT v FROM t ORDER BY v").await, ["0", "5"]);
 }
@@ -526,7 +532,59 @@ async fn a_table_inherits_only_the_keys_of_the_rows_that_it_was_made_from() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "it counts twice")]
 async fn a_key_outlasts_any_number_of_replacements() {
     resend_around(&["CREATE OR REPLACE TABLE t AS FROM t"; 33]).await;
+    let (copy, back) =
+        ("CREATE OR REPLACE TABLE s AS FROM t", "CREATE OR REPLACE TABLE t AS FROM s");
+    resend_around(&[copy, back].repeat(33)).await;
+}
+
+#[tokio::test]
+async fn the_keys_of_each_of_many_tables_are_known_to_the_last() {
+    let rig = start(1, Profile::DIRECT).await;
+    let client = rig.node(0).client();
+    let ask = async |sql: &str| client.sql_patiently(sql).await.unwrap().lines();
+    let send = async |n: u32| {
+        let request =
+            client.request(Method::POST, "/v1/tables/t/rows").header("Idempotency-Key", n);
+        let request = request.header("Content-Type", "text/csv").body(format!("n\n{n}"));
+        request.send().await.unwrap().error_for_status().unwrap();
+    };
+    ask("CREATE TABLE t (n INT)").await;
+    for n in 0..70 {
+        send(n).await;
+        ask("CREATE OR REPLACE TABLE t AS FROM t").await;
+    }
+    for n in 0..71 {
+        send(n).await;
+    }
+    assert_eq!(ask("SELECT count(*), count(DISTINCT n) FROM t").await, ["71 71"]);
+}
+
+#[tokio::test]
+async fn a_key_outlasts_a_copy_by_an_upsert_or_into_other_columns_or_among_other_rows() {
+    let back = "CREATE OR REPLACE TABLE t AS SELECT time, v FROM s";
+    let upsert = "INSERT INTO s SELECT time, v FROM t ON CONFLICT DO NOTHING";
+    let keyed = "CREATE TABLE s (time TIMESTAMP PRIMARY KEY, v DOUBLE)";
+    resend_around(&[keyed, upsert, back]).await;
+    resend_around(&[
+        "CREATE TABLE s (time TIMESTAMP, v DOUBLE, a INT, b INT, c INT)",
+        "INSERT INTO s (time, v) SELECT DISTINCT time, v FROM t",
+        "DROP TABLE t",
+        "CREATE TABLE t (v DOUBLE, time TIMESTAMP)",
+        "INSERT INTO t SELECT v, time FROM s",
+    ])
+    .await;
+    resend_around(&[
+        "CREATE TABLE s (reading VARCHAR)",
+        "INSERT INTO s SELECT v::VARCHAR FROM t",
+        "CREATE OR REPLACE TABLE t AS SELECT now() AS time, reading::DOUBLE AS v FROM s",
+    ])
+    .await;
+    resend_around(&[
+        "CREATE TABLE s AS SELECT now() AS time, -1.0::DOUBLE AS v FROM range(9)",
+        "INSERT INTO s SELECT time, v FROM t",
+        "CREATE OR REPLACE TABLE t AS FROM s WHERE v > 0",
+    ])
+    .await;
 }

@@ -16,8 +16,8 @@ use apiary_exec::wire::{Columns, Held};
 use apiary_planner::catalog::Catalog;
 use apiary_planner::sql::{self, CreateAs, Created, IfExists, Needs, Source};
 use apiary_table::{
-    Ack, Alert, ColumnNames, Error as TableError, IdempotencyKey, Provenance, Snapshot, TableKind,
-    TableName, Transaction, Version, View, declared_for_lines, declared_with_time_zone,
+    Ack, Alert, ColumnNames, Error as TableError, IdempotencyKey, Snapshot, TableKind, TableName,
+    Transaction, Version, View, declared_for_lines, declared_with_time_zone,
 };
 use arrow::array::RecordBatch;
 use arrow::compute::{CastOptions, cast_with_options};
@@ -28,6 +28,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Report;
 use super::materialized_view::Layout;
+use super::provenance::{Sources, unmerged_tables};
 use crate::engine::Engine;
 use crate::request::{Answer, Request};
 use crate::worker::{Call, Context, Permit, Session};
@@ -40,8 +41,7 @@ struct NewTable<'a> {
     or_replace: bool,
     /// Whether the query reads the table that it replaces as it is now, and not only an earlier version.
     reads_itself: bool,
-    /// The tables that the query reads, each with whether that is as it is now.
-    sources: Vec<(Provenance, bool)>,
+    sources: Sources,
     /// The query's own columns, from which those of `schema` were made.
     described: SchemaRef,
     source: Source,
@@ -75,16 +75,10 @@ impl Engine {
         let rows = match what {
             Created::Table { options } => {
                 let reads_itself = catalog.snapshot(&name).is_some();
-                let sources = catalog.named.iter().map(|(written, (it, _))| {
-                    let (name, table) = (it.name().clone(), it.definition().clone());
-                    (
-                        Provenance { name, table, version: it.version() },
-                        written == it.name().as_str(),
-                    )
-                });
-                let sources = sources.collect();
-                drop(catalog);
                 let schema = Schema::new(Vec::from_iter(columns.iter().map(stored_column)));
+                let unmerged = unmerged_tables(request, (&source, &catalog), &permit).await?;
+                let sources = Sources::new(&catalog, &schema, &unmerged);
+                drop(catalog);
                 let table = NewTable {
                     name: &name,
                     schema,
@@ -192,12 +186,7 @@ impl Engine {
             .map(|rows| as_stored(check_can_be_stored(&rows?)?, &table.definition().schema))
             .boxed();
         let _workspace = self.fill(&mut append, stream).await?;
-        // The query may have read a later version than the one for which it was described.
-        let as_read = |(source, is_current): (Provenance, bool)| {
-            let read = versions.get(source.name.as_str()).filter(|_| is_current);
-            Provenance { version: read.map_or(source.version, |it| Version(*it)), ..source }
-        };
-        let sources = Vec::from_iter(sources.into_iter().map(as_read));
+        let sources = sources.as_read(&versions);
         report.versions = versions;
         Ok(match transaction.insert(&table, append).await {
             Ok(rows) => {

@@ -1,17 +1,18 @@
 //! `INSERT`.
 
+use std::collections::BTreeSet;
+
 use apiary_exec::error::{Error, Result};
 use apiary_exec::runtime::Class;
 use apiary_exec::runtime::rewrites::Rewrites;
-use apiary_planner::sql::{OnConflict, Source};
-use apiary_table::{
-    Ack, Append, IdempotencyKey, Originals, Snapshot, TableName, Version, Workspace,
-};
+use apiary_planner::sql::{Needs, OnConflict, Source};
+use apiary_table::{Ack, Append, IdempotencyKey, Snapshot, TableName, Workspace};
 use arrow::array::{RecordBatch, new_null_array};
 use futures::future::OptionFuture;
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt};
 
+use super::provenance::{Sources, unmerged_tables};
 use super::returning::Returning;
 use super::{Report, target};
 use crate::engine::Engine;
@@ -33,8 +34,20 @@ impl Engine {
         report: &mut Report,
     ) -> Result<Ack> {
         self.fix_now(request, &permit);
-        // To record its originals it would commit as a transaction, which fails where an upsert is tried again.
-        let is_upsert = on_conflict.is_some();
+        let Needs { tables, past, .. } = &source.needs;
+        let reads_others = !past.is_empty() || tables.keys().any(|it| it != table);
+        // An upsert merges rows too.
+        let unmerged = match reads_others && on_conflict.is_none() {
+            true => {
+                let find = async {
+                    let (catalog, _) =
+                        self.pin_for_rewrite(request, &source, &permit, None).await?;
+                    unmerged_tables(request, (&source, &catalog), &permit).await
+                };
+                Box::pin(find).await
+            }
+            false => Ok(BTreeSet::new()),
+        };
         let rule =
             self.plan_conflict_rule(request, table, on_conflict, &source.needs, &permit).await?;
         let returning = Returning::new(source.returning.clone());
@@ -50,10 +63,10 @@ impl Engine {
             Err(error) if earlier.is_none() => return Err(error),
             Err(error) => (self.tables.snapshot(table).await?, Err(error)),
         };
-        let read = planned.iter().filter(|_| !is_upsert).flat_map(|it| &it.0.named);
-        let read = read.filter(|(_, (it, _))| are_alike(it, &snapshot));
-        let read = read.map(|(written, (it, _))| (it.clone(), written == it.name().as_str()));
-        let read = Vec::from_iter(read);
+        let sources = match &planned {
+            Ok((catalog, _)) => Sources::new(catalog, &snapshot.definition().schema, &unmerged?),
+            Err(_) => Sources::default(),
+        };
         let mut append = match &request.transaction {
             Some(transaction) => transaction.append(&snapshot).await?,
             None => self.tables.append(&snapshot).await?,
@@ -66,23 +79,19 @@ impl Engine {
             |rows| if is_earlier { in_columns_of(&snapshot, rows, rewrites) } else { Ok(rows) };
         let stream = stream.map(|rows| returning.note(fit(rows?)?)).boxed();
         let _workspace = self.fill(&mut append, stream).await?;
-        // A job that was joined has read versions of its own.
-        let as_read = |(source, is_current): (Snapshot, bool)| {
-            let read = versions.get(source.name().as_str()).filter(|_| is_current);
-            let version = read.map_or(source.version(), |it| Version(*it));
-            (source, version)
-        };
-        let originals =
-            Originals::of(&snapshot, &append, &Vec::from_iter(read.into_iter().map(as_read)));
+        let transaction = request.transaction.clone().unwrap_or_else(|| self.tables.transaction());
+        let sources = if append.rows() > 0 { sources.as_read(&versions) } else { Vec::new() };
+        let inheritance =
+            Box::pin(transaction.inheritance((table, snapshot.definition()), sources)).await?;
         report.versions = versions;
         if returning.is_wanted() {
             let permit = client.admit(Class::Light).await?;
             report.returned = returning.answer(request, &snapshot, &permit).await?;
         }
         let admit = client.admit(Class::Light);
-        if let Some(transaction) = &request.transaction {
+        if request.transaction.is_some() {
             let hold = async {
-                Ok(match originals {
+                Ok(match inheritance {
                     Some(it) => Box::pin(transaction.insert_copies(&snapshot, append, it)).await?,
                     None => transaction.insert(&snapshot, append).await?,
                 })
@@ -91,11 +100,12 @@ impl Engine {
             return Ok(Ack { version: snapshot.version(), rows });
         }
         let commit = rule.during(admit, async {
-            let Some(originals) = originals else { return Ok(append.commit(key).await?) };
-            let transaction = self.tables.transaction();
-            let rows = Box::pin(transaction.insert_copies(&snapshot, append, originals)).await?;
-            let ack = Box::pin(transaction.commit_with_key(table, key)).await?;
-            Ok(ack.unwrap_or(Ack { version: snapshot.version(), rows }))
+            Ok(match inheritance {
+                Some(it) => {
+                    Box::pin(transaction.commit_copies(&snapshot, (append, it), key)).await?
+                }
+                None => append.commit(key).await?,
+            })
         });
         // Its query may have been over too soon for other nodes to hear of it.
         match &self.swarm {
@@ -160,13 +170,4 @@ fn in_columns_of(table: &Snapshot, rows: RecordBatch, rewrites: &Rewrites) -> Re
         ours[theirs.len()..].iter().map(|it| new_null_array(it.data_type(), rows.num_rows()));
     let columns = rows.columns().iter().cloned().chain(added);
     Ok(RecordBatch::try_from_iter(ours.iter().map(|field| field.name()).zip(columns))?)
-}
-
-/// Whether one table could hold the rows of the other, by the types of their columns or by most of their names.
-/// A list of sensors must not hand down the idempotency keys of the readings from which it was drawn.
-fn are_alike(one: &Snapshot, other: &Snapshot) -> bool {
-    let (one, other) = (one.definition().schema.fields(), other.definition().schema.fields());
-    let shared = one.iter().filter(|it| other.find(it.name()).is_some()).count();
-    2 * shared > one.len().max(other.len())
-        || one.iter().map(|it| it.data_type()).eq(other.iter().map(|it| it.data_type()))
 }

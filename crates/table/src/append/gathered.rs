@@ -14,6 +14,9 @@ use crate::commit::commit_request::BatchKey;
 use crate::upsert::merge::collapse;
 use crate::{Ack, Definition, Error, IdempotencyKey, Result, TableName, Tables};
 
+/// One commit request names no more keys of its table's ancestors, which take about 75 bytes each.
+const MOST_INHERITED_KEYS: usize = 1 << 16;
+
 #[derive(Default)]
 pub(super) struct Gathered {
     pub(super) keys: Vec<BatchKey>,
@@ -63,6 +66,15 @@ fn batch_key(key: IdempotencyKey, rows: u64, table: &Definition) -> BatchKey {
 }
 
 impl Tables {
+    /// Fails with [`Error::NotTogether`] if so many batches with `keys` are too many for one write to the table `name`.
+    pub async fn check_gathering(&self, name: &TableName, keys: usize) -> Result<()> {
+        let ancestors = self.last_seen(name).await?.map_or(0, |it| it.restored_from().len());
+        match keys > 1 && keys * ancestors > MOST_INHERITED_KEYS {
+            true => Err(Error::NotTogether),
+            false => Ok(()),
+        }
+    }
+
     /// [`Tables::earlier_ack`] for many batches. Fails with [`Error::NotTogether`] if a key was used for other rows.
     pub async fn earlier_acks(
         &self,

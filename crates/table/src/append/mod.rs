@@ -168,7 +168,7 @@ impl Append {
     }
 
     /// How many have been pushed.
-    pub(crate) fn rows(&self) -> u64 {
+    pub fn rows(&self) -> u64 {
         self.rows
     }
 

@@ -24,7 +24,7 @@ use super::envelope;
 use super::joint::{Joint, JointId};
 use super::transact::Transact;
 use crate::delta::actions::Add;
-use crate::idempotency::{Key, KeyName, UsedKey};
+use crate::idempotency::{Key, KeyName, UsedKey, inherited_use};
 use crate::upsert::check::KeyCheck;
 use crate::{Alteration, Definition, Error, Result, Version};
 
@@ -109,10 +109,7 @@ impl BatchKey {
 
     /// Its use among `used`, be it for these rows or for others.
     pub(crate) fn use_among(&self, used: &BTreeMap<KeyName, UsedKey>) -> Option<UsedKey> {
-        let inherited = self.inherited.iter().find_map(|&(key, last)| {
-            used.get(&key.name).filter(|used| used.key == key && used.version <= last)
-        });
-        used.get(&self.key.name).or(inherited).copied()
+        used.get(&self.key.name).or(inherited_use(&self.inherited, used)).copied()
     }
 }
 

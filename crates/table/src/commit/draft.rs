@@ -14,7 +14,7 @@ use super::flaws::flaw;
 use super::joint::{Joint, JointId, Part, Parts};
 use super::overlaps::Group;
 use crate::delta::actions::Add;
-use crate::idempotency::{Key, KeyName, STATEMENTS_KEPT_FOR, UsedKey};
+use crate::idempotency::{Key, KeyName, STATEMENTS_KEPT_FOR, UsedKey, inherited_use};
 use crate::ledger::{Change, CommitResult, Damage, Entry, OperationName, Outcome, Stamp, State};
 use crate::upsert::check::{KeyCheck, Nearby};
 use crate::upsert::key::RowKey;
@@ -371,11 +371,8 @@ impl<'a> Draft<'a> {
         {
             return Outcome::Repeated { version: used.version, rows: used.rows };
         }
-        for &(key, last) in &request.inherited_keys {
-            let is_inherited = |used: &&UsedKey| used.key == key && used.version <= last;
-            if let Some(used) = self.used_keys.get(&key.name).filter(is_inherited) {
-                return Outcome::Repeated { version: used.version, rows: used.rows };
-            }
+        if let Some(used) = inherited_use(&request.inherited_keys, &self.used_keys) {
+            return Outcome::Repeated { version: used.version, rows: used.rows };
         }
         if request.batch_keys.iter().any(|it| it.use_among(&self.used_keys).is_some()) {
             return Outcome::KeyReused;

@@ -194,11 +194,14 @@ impl Transact {
             // It only records where its rows came from.
             Redefinition::Alter { before, after }
                 if self.has_new_rows
-                    && self.remove.is_empty()
                     && after.has_other_ancestors_than(before)
                     && (&before.schema, &before.options) == (&after.schema, &after.options) =>
             {
-                OperationName::Write
+                if self.remove.is_empty() {
+                    OperationName::Write
+                } else {
+                    OperationName::Update
+                }
             }
             Redefinition::Alter { .. } | Redefinition::ChangeColumns { .. } => OperationName::Alter,
             Redefinition::Replace(Some(_)) => OperationName::Create,

@@ -4,23 +4,20 @@
 //! whatever was prepared for the old ones. It is still the same table to its writers, whose idempotency keys go
 //! by its first id, and to its views, which know each column by a number that no rename changes.
 
-use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
 
 use apiary_bucket::Env;
 use arrow::datatypes::FieldRef;
 use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 
-use super::{Definition, new_id};
+use super::{Definition, new_id, retain_with_keys};
 use crate::delta::actions::Metadata;
-use crate::{Result, TableName, Version};
+use crate::ledger::State;
+use crate::{Result, Version};
 
 /// Holds a [`Lineage`] as JSON. A table that has had only one id lacks it.
 const LINEAGE: &str = "apiary-lineage";
-/// Set once a table has inherited keys after it was made, so that a writer may not have heard of them.
-const INHERITS_LATE: &str = "apiary-inherits-late";
 const MOST_EARLIER_IDS: usize = 32;
 
 #[derive(Default, Serialize, Deserialize)]
@@ -32,36 +29,10 @@ pub(super) struct Lineage {
     /// The first id of each dropped table whose rows a `RESTORE` or a query has handed down to it, and their version.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     restored_from: Vec<(Uuid, Version)>,
-    /// The same for the tables of other names from whose rows it was made. A table that takes such a name and is made
-    /// from this one inherits their keys.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    copied_from: Vec<(TableName, Uuid, Version)>,
     /// Columns are numbered in order from 0, leaving out these.
     pub(super) dropped_columns: BTreeSet<u32>,
     #[serde(default, skip_serializing_if = "Branches::is_empty")]
     branches: Branches,
-}
-
-/// A version of a table that a query has read, to make another.
-pub struct Provenance {
-    /// The name of the table.
-    pub name: TableName,
-    /// What it was then.
-    pub table: Arc<Definition>,
-    /// The version that was read.
-    pub version: Version,
-}
-
-/// The first ids of tables whose rows another has taken, each with its name and the last version that was read.
-pub(crate) type Ancestors = Vec<(TableName, Uuid, Version)>;
-
-impl Provenance {
-    /// It, and those from which it was made.
-    pub(crate) fn ancestors(&self) -> Ancestors {
-        let own = self.table.handed_down(self.version).into_iter();
-        let own = own.map(|(id, version)| (self.name.clone(), id, version));
-        own.chain(self.table.lineage().copied_from).collect()
-    }
 }
 
 impl Lineage {
@@ -154,68 +125,21 @@ impl Definition {
         self.lineage().restored_from
     }
 
-    /// What [`Definition::restored_from`] is for a table that takes the rows of this one's `version`.
-    fn handed_down(&self, version: Version) -> Vec<(Uuid, Version)> {
-        let all = [(self.first_id(), version)].into_iter().chain(self.restored_from());
-        all.take(MOST_EARLIER_IDS).collect()
-    }
-
-    /// This table, which is called `name`, once its rows have been made of those that some tables had in some versions.
-    pub(crate) fn made_from(&self, name: &TableName, sources: &[Provenance]) -> Result<Definition> {
-        self.with_ancestors(name, sources.iter().flat_map(Provenance::ancestors).collect())
-    }
-
-    /// Those that this table, which is called `name`, has recorded.
-    pub(crate) fn ancestors(&self, name: &TableName) -> Ancestors {
-        let Lineage { restored_from, copied_from, .. } = self.lineage();
-        restored_from.into_iter().map(|it| (name.clone(), it.0, it.1)).chain(copied_from).collect()
-    }
-
-    pub(crate) fn has_other_ancestors_than(&self, other: &Definition) -> bool {
-        self.metadata.configuration.get(LINEAGE) != other.metadata.configuration.get(LINEAGE)
-    }
-
-    /// This table once an `INSERT` has given it rows of `more`.
-    pub(super) fn with_more_ancestors(
-        &self,
-        name: &TableName,
-        more: &Ancestors,
-    ) -> Result<Definition> {
-        let after = self.with_ancestors(name, [self.ancestors(name), more.clone()].concat())?;
-        let mut metadata = after.metadata();
-        if after.restored_from() != self.restored_from() {
-            metadata.configuration.insert(INHERITS_LATE.to_owned(), "true".to_owned());
-        }
-        Definition::try_from(metadata)
-    }
-
-    /// Whether a writer that seeks its key up to these `versions` of earlier tables has missed some that count.
-    pub(crate) fn inherits_beyond(&self, versions: impl Iterator<Item = Version>) -> bool {
-        self.metadata.configuration.contains_key(INHERITS_LATE)
-            && versions.ne(self.restored_from().into_iter().map(|it| it.1))
-    }
-
-    fn with_ancestors(&self, name: &TableName, mut all: Ancestors) -> Result<Definition> {
-        // Of each table only the latest version counts, and the most recent ones are kept.
-        all.sort_by_key(|it| Reverse(it.2));
-        let mut met = BTreeSet::new();
-        all.retain(|it| met.insert(it.1));
-        let (own, others): (Vec<_>, Vec<_>) = all.into_iter().partition(|it| it.0 == *name);
-        let restored_from = own.into_iter().map(|it| (it.1, it.2)).take(MOST_EARLIER_IDS).collect();
-        let copied_from = others.into_iter().take(MOST_EARLIER_IDS).collect();
+    pub(super) fn metadata_restored_from(&self, restored_from: Vec<(Uuid, Version)>) -> Metadata {
         let mut metadata = self.metadata();
-        Lineage { restored_from, copied_from, ..self.lineage() }.record_in(&mut metadata);
-        Definition::try_from(metadata)
+        Lineage { restored_from, ..self.lineage() }.record_in(&mut metadata);
+        metadata
     }
 
-    /// Another table that is defined alike, for the rows that this one had in `version`.
-    pub(crate) fn anew(&self, version: Version, env: &Env) -> Result<Definition> {
+    /// Another table that is defined alike, for the rows that this one had in `version`. It is to follow `latest`.
+    pub(crate) fn anew(&self, version: Version, latest: &State, env: &Env) -> Result<Definition> {
         let mut metadata = Metadata { id: new_id(env), ..self.metadata() };
-        let restored_from = self.handed_down(version);
-        let mut lineage = Lineage { earlier_ids: Vec::new(), restored_from, ..self.lineage() };
+        let mut lineage = Lineage { earlier_ids: Vec::new(), ..self.lineage() };
         lineage.branches.0.insert(self.next_column_number(), metadata.id);
         lineage.record_in(&mut metadata);
-        Definition::try_from(metadata)
+        let mut ancestors = self.with_itself(&latest.table, version);
+        retain_with_keys(&mut ancestors, latest);
+        Definition::try_from(metadata)?.with_ancestors(&latest.table, ancestors)
     }
 
     /// The same table, which has lost the record of any columns that were added since the `next` version. Those that

@@ -19,6 +19,7 @@ mod sizes;
 pub(crate) mod statement;
 mod transcripts;
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -115,6 +116,16 @@ impl IdempotencyKey {
             false => Key { name: digest(&[table.as_bytes(), &self.key.name]), ..self.key },
         }
     }
+}
+
+/// The use among `used` that counts for one of a batch's [inherited](IdempotencyKey::inherited_by) keys.
+pub(crate) fn inherited_use<'a>(
+    inherited: &[(Key, Version)],
+    used: &'a BTreeMap<KeyName, UsedKey>,
+) -> Option<&'a UsedKey> {
+    inherited.iter().find_map(|&(key, last)| {
+        used.get(&key.name).filter(|used| used.key == key && used.version <= last)
+    })
 }
 
 pub(crate) fn digest<const BYTES: usize>(parts: &[&[u8]]) -> [u8; BYTES] {

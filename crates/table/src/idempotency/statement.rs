@@ -315,10 +315,12 @@ impl Tables {
     pub async fn earlier_ack(&self, name: &TableName, key: IdempotencyKey) -> Result<Option<Ack>> {
         let table = self.table(name);
         let state = table.partial_latest().await?;
-        let inherited = state.definition.as_ref().map(|it| key.inherited_by(it));
-        for (key, last) in inherited.unwrap_or_default() {
-            if let Some(ack) = table.ack_of(key).await?.filter(|ack| ack.version <= last) {
-                return Ok(Some(ack));
+        let inherited = Vec::from_iter(state.definition.iter().flat_map(|it| key.inherited_by(it)));
+        if !inherited.is_empty() {
+            let names = inherited.iter().map(|it| it.0.name).collect();
+            let used = Box::pin(table.uses_of(&names)).await?;
+            if let Some(&UsedKey { version, rows, .. }) = super::inherited_use(&inherited, &used) {
+                return Ok(Some(Ack { version, rows }));
             }
         }
         table.ack_of(key.for_table(name, state.first_id())?).await

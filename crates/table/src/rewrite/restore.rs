@@ -71,7 +71,7 @@ impl Tables {
                 now.require(then.kind(), name)?;
                 self.check_materialized_views(name, now, None).await?;
             }
-            let anew = Box::pin(self.rejoined(old, then.anew(old.version(), env)?)).await?;
+            let anew = Box::pin(self.rejoined(old, then.anew(old.version(), latest, env)?)).await?;
             let anew = anew.restored((old.version(), then), latest.next);
             return Ok(Redefinition::Replace(Some(Arc::new(anew))));
         };

@@ -1,67 +1,94 @@
-//! An `INSERT` that fills a table with a copy of another. It hands down the idempotency keys of those rows, as
-//! `CREATE TABLE ... AS` does, so that a batch counts once after its table has been replaced by way of the copy.
-//!
-//! That changes the definition, and so takes a version to itself. Rollups and loads from a staging table are spared:
-//! it is done only while the table could be a copy, by its size.
+//! A statement that fills a table from others records them as its [ancestors](crate::definition), in the version that
+//! has the rows. For an `INSERT` that changes the definition, and so takes a transaction. It is spared that if its
+//! sources have had no idempotency key since they were last recorded.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
 
 use super::Transaction;
-use crate::definition::Ancestors;
-use crate::{Alteration, Append, Provenance, Result, Snapshot, Version};
-
-/// The tables from which an `INSERT` has copied.
-#[derive(Debug)]
-pub struct Originals(Ancestors);
-
-impl Originals {
-    /// Those that the table of `target` is to record, if any. `append` was filled from these versions of the `sources`.
-    pub fn of(
-        target: &Snapshot,
-        append: &Append,
-        sources: &[(Snapshot, Version)],
-    ) -> Option<Originals> {
-        let (table, name) = (target.definition(), target.name());
-        let (known, mut more) = (table.ancestors(name), Vec::new());
-        for (source, version) in sources.iter().filter(|_| append.rows() > 0) {
-            let (state, version) = (source.state(), *version);
-            let provenance = Provenance {
-                name: source.name().clone(),
-                table: source.definition().clone(),
-                version,
-            };
-            let mut theirs = provenance.ancestors();
-            let has_keys =
-                theirs.len() > 1 || !state.recent_keys.is_empty() || !state.key_runs.is_empty();
-            let is_itself = source.definition().first_id() == table.first_id();
-            theirs.retain(|it| it.1 != table.first_id());
-            let has_had_its_name = theirs.iter().any(|it| it.0 == *name);
-            let could_be_copy = target.rows() == 0
-                || 2 * (target.rows() + append.rows()) >= source.rows()
-                    && (target.rows() <= source.rows() || has_had_its_name);
-            if has_keys && could_be_copy && !is_itself {
-                more.extend(theirs);
-            }
-        }
-        more.retain(|(_, id, version)| !known.iter().any(|it| it.1 == *id && it.2 >= *version));
-        (!more.is_empty()).then_some(Originals(more))
-    }
-}
+use crate::definition::{Ancestor, retain_with_keys};
+use crate::{
+    Ack, Alteration, Append, Definition, IdempotencyKey, Inheritance, Provenance, Result, Snapshot,
+    TableName,
+};
 
 impl Transaction {
-    /// [`Transaction::insert`] of rows that are copies.
+    /// What the `table` called `name` inherits if it is filled from `sources`, if anything.
+    pub async fn inheritance(
+        &self,
+        (name, table): (&TableName, &Definition),
+        sources: Vec<Provenance>,
+    ) -> Result<Option<Inheritance>> {
+        let (tables, bucket) = (&self.0.tables, self.0.tables.member().bucket());
+        let now_ms = bucket.store_time().timestamp_millis();
+        let (mut offered, mut read) = (Vec::new(), BTreeSet::from([name.clone()]));
+        for mut source in sources.into_iter().filter(|it| it.table.first_id() != table.first_id()) {
+            // A view of this transaction's own writes has a version that is not yet committed.
+            let held = self.held(&source.name);
+            source.version =
+                source.version.min(held.as_ref().map_or(source.version, |it| it.first_read));
+            let created = held.filter(|it| it.is_anew()).and_then(|it| it.definition.clone());
+            let ids = [Some(table.first_id()), created.map(|it| it.first_id())];
+            // Even a summary hands down the keys of the name that it takes, since it counts those batches.
+            offered.extend(source.ancestors(now_ms).into_iter().filter(|it| {
+                (source.is_copied || it.name == *name) && !ids.contains(&Some(it.first_id))
+            }));
+            read.insert(source.name);
+        }
+        let known = table.ancestors(name);
+        offered.retain(|it| !known.iter().any(|old| covers(old, it)));
+        read.retain(|name| offered.iter().any(|it| it.name == *name));
+        if offered.is_empty() {
+            return Ok(None);
+        }
+
+        let mut all = [&known[..], &offered].concat();
+        for name in &read {
+            retain_with_keys(&mut all, &*tables.table(name).partial_latest().await?);
+        }
+        // A dropped table's ledger keeps its keys for good, so those of other names also lapse by their age.
+        let promise_of = |it: &Ancestor| it.promise.filter(|_| it.name != *name);
+        let is_old = |(at_ms, kept_for): (i64, Duration)| {
+            u128::try_from(now_ms.saturating_sub(at_ms)).is_ok_and(|it| it > kept_for.as_millis())
+        };
+        if all.iter().filter_map(promise_of).any(is_old) {
+            let measured = bucket.measured_time().await?;
+            all.retain(|it| promise_of(it).is_none_or(|it| measured.between(it.0, now_ms) <= it.1));
+        }
+        let (kept, gained): (Vec<_>, Vec<_>) = all.into_iter().partition(|it| known.contains(it));
+        let lapsed = Vec::from_iter(known.into_iter().filter(|it| !kept.contains(it)));
+        Ok((!gained.is_empty()).then(|| Inheritance { name: name.clone(), gained, lapsed }))
+    }
+
+    /// [`Transaction::insert`] of rows that bring an `inheritance`.
     pub async fn insert_copies(
         &self,
         view: &Snapshot,
         append: Append,
-        Originals(mut originals): Originals,
+        inheritance: Inheritance,
     ) -> Result<u64> {
-        let rows = self.insert(view, append).await?;
-        for (name, _, version) in &mut originals {
-            // A view of this transaction's own writes has a version that is not yet committed.
-            *version = self.held(name).map_or(*version, |it| it.first_read.min(*version));
-        }
-        if rows > 0 {
-            self.alter(view, Alteration::of_ancestors(view.name().clone(), originals))?;
-        }
-        Ok(rows)
+        // It comes first, so that an upsert can still be applied again.
+        let before = self.savepoint();
+        self.alter(view, Alteration::of_ancestors(inheritance))?;
+        self.insert(view, append).await.inspect_err(|_| self.roll_back_to(before))
     }
+
+    /// The same as a statement by itself, for one attempt of [`Tables::once`](crate::Tables::once).
+    pub async fn commit_copies(
+        &self,
+        view: &Snapshot,
+        (append, inheritance): (Append, Inheritance),
+        key: Option<IdempotencyKey>,
+    ) -> Result<Ack> {
+        let rows = self.insert_copies(view, append, inheritance).await?;
+        let mut held = self.held_for(view);
+        held.keep_counts_untold();
+        self.keep(held)?;
+        let ack = self.commit_with_key(view.name(), key).await?;
+        Ok(ack.unwrap_or(Ack { version: view.version(), rows }))
+    }
+}
+
+fn covers(one: &Ancestor, other: &Ancestor) -> bool {
+    one.first_id == other.first_id && one.version >= other.version
 }

@@ -45,7 +45,6 @@ use futures::channel::mpsc::Sender;
 use parking_lot::Mutex;
 
 pub(crate) use self::commit::Intent;
-pub use self::copies::Originals;
 use self::held::Held;
 use self::id::Attempts;
 use self::redo::Insert;

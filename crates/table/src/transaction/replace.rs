@@ -50,15 +50,12 @@ impl Transaction {
     /// Ends the making of a table whose rows came from these `sources`. If any has had its name, or was made from one that
     /// has, it takes the idempotency keys of those rows. They may also have come by way of a
     /// [copy](Transaction::note_copy_of), so after one the commit fails too if others have written since.
-    pub async fn end_creation(&self, name: &TableName, mut sources: Vec<Provenance>) -> Result<()> {
+    pub async fn end_creation(&self, name: &TableName, sources: Vec<Provenance>) -> Result<()> {
         let mut held = Held::clone(&*self.written_to(name)?);
-        for source in &mut sources {
-            // A view of this transaction's own writes has a version that is not yet committed.
-            let first_read = self.held(&source.name).map(|it| it.first_read);
-            source.version = first_read.map_or(source.version, |it| it.min(source.version));
-        }
-        if let Some(new) = held.definition.as_ref().filter(|_| !sources.is_empty()) {
-            held.definition = Some(Arc::new(new.made_from(name, &sources)?));
+        if let Some(new) = held.definition.clone()
+            && let Some(change) = self.inheritance((name, &new), sources).await?
+        {
+            held.definition = Some(Arc::new(new.inheriting(&change)?));
         }
         if held.found.is_nil() {
             return self.keep(held);

@@ -2,6 +2,7 @@
 
 mod acknowledged;
 mod alerts;
+mod ancestors;
 mod backup;
 mod backup_ids;
 mod backup_tables;

@@ -117,6 +117,7 @@ impl Ingest {
         earlier: &mut [Option<Ack>],
         append: &(dyn Fn(Vec<usize>) -> BoxFuture<'a, Appended> + Sync),
     ) -> Appended {
+        self.tables.check_gathering(table, keys.iter().flatten().count()).await?;
         loop {
             let new = Vec::from_iter((0..keys.len()).filter(|&it| earlier[it].is_none()));
             if new.is_empty() {

@@ -91,6 +91,18 @@ pub(crate) struct Run {
     /// That date of the newest run that had been dropped when this one was written.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     forgotten_until: Option<DateTime<Utc>>,
+    /// The first and the last version of its keys. Earlier releases do not say.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    versions: Option<(Version, Version)>,
+}
+
+impl State {
+    /// Whether it may remember a key that one of these `versions` has used.
+    pub(crate) fn may_have_keys_of(&self, versions: RangeInclusive<Version>) -> bool {
+        let overlaps = |(first, last)| first <= *versions.end() && *versions.start() <= last;
+        self.key_runs.iter().any(|run| run.versions.is_none_or(overlaps))
+            || self.recent_keys.keys().any(|it| versions.contains(it))
+    }
 }
 
 /// No key that was used later than this has been dropped from `runs`, as far as they tell.
@@ -115,7 +127,10 @@ impl Run {
         let file = [&prefixes[..], &records, &checksums_of(&records)].concat();
         bucket.put(&state.table.key_run_key(&id), file.into()).await?;
         let forgotten_until = forgotten_until(&state.key_runs);
-        Ok((Run { id, keys: keys.len(), sealed_at, forgotten_until }, Prefixes(prefixes.into())))
+        let used_in = keys.iter().map(|it| it.version);
+        let versions = used_in.clone().min().zip(used_in.max());
+        let run = Run { id, keys: keys.len(), sealed_at, forgotten_until, versions };
+        Ok((run, Prefixes(prefixes.into())))
     }
 
     async fn keys(&self, bucket: &Bucket, state: &State) -> Result<Vec<UsedKey>> {
