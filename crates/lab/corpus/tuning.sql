@@ -119,6 +119,8 @@ SELECT device, metric, max(ts) AS ts, arg_max(value, ts) AS value FROM metrics W
 SELECT value FROM metrics WHERE device = '{tank}' AND metric = 'level_pct' AND ts <= '{now}' ORDER BY ts DESC LIMIT 1;
 
 SELECT value FROM (SELECT value, row_number() OVER (ORDER BY ts DESC) AS rn FROM metrics WHERE metric = 'level_pct' AND device = '{tank}' AND ts <= '{now}') t WHERE rn = 1;
+-- duckdb
+SELECT value FROM metrics WHERE device = '{tank}' AND metric = 'level_pct' AND ts <= '{now}' ORDER BY ts DESC LIMIT 1;
 
 SELECT last(value, ts) AS value FROM metrics WHERE device = '{tank}' AND metric = 'level_pct' AND ts <= '{now}';
 -- duckdb
