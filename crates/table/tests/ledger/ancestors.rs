@@ -6,8 +6,6 @@ use tokio::time::sleep;
 
 use crate::farm::{Node, readings, rows, schema, seconds};
 
-const KEPT_FOR: (&str, &str) = ("key_retention", "10 minutes");
-
 async fn provenance(node: &Node) -> Result<Vec<Provenance>> {
     let read = node.tables.snapshot(&readings()).await?;
     let (table, version) = (read.definition().clone(), read.version());
@@ -17,8 +15,7 @@ async fn provenance(node: &Node) -> Result<Vec<Provenance>> {
 /// Makes the table `name` from the readings, but with one batch for their rows.
 async fn replace(node: &Node, name: &TableName) -> Result<()> {
     let (transaction, sources) = (node.tables.transaction(), provenance(node).await?);
-    let options = [(KEPT_FOR.0.to_owned(), KEPT_FOR.1.to_owned())].into();
-    transaction.replace(name, &schema(), &options, None).await?;
+    transaction.replace(name, &schema(), &Default::default(), None).await?;
     let view = transaction.view_of_columns(name).await?;
     let mut append = transaction.append(&view).await?;
     append.push(rows(0)).await?;
@@ -42,9 +39,9 @@ fn recorded(store: &SimStore, table: &TableName, (property, place): (&str, &str)
 #[tokio::test(start_paused = true)]
 async fn an_earlier_table_is_recorded_for_as_long_as_its_keys_are_remembered() -> Result<()> {
     let store = SimStore::new(0, Profile::default());
-    let node = Node::start(&store);
+    let node = Node::with_heartbeat(&store, None);
     let ancestors = || recorded(&store, &readings(), ("apiary-lineage", "/restored_from"));
-    node.create(&[KEPT_FOR]).await?;
+    node.create(&[]).await?;
     for batch in 0..40 {
         node.write(batch * 10).await?;
         replace(&node, &readings()).await?;
@@ -52,14 +49,14 @@ async fn an_earlier_table_is_recorded_for_as_long_as_its_keys_are_remembered() -
     }
     assert_eq!(ancestors(), 40, "only those count that had a key");
 
-    for batch in 40..640 {
+    for batch in 40..440 {
         node.write(batch * 10).await?;
-        sleep(seconds(5)).await;
+        sleep(seconds(600)).await;
     }
     replace(&node, &readings()).await?;
     assert_eq!(ancestors(), 1);
     let before = node.read().await?;
-    node.write(639 * 10).await?;
+    node.write(439 * 10).await?;
     assert_eq!(node.read().await?, before);
     Ok(())
 }
@@ -67,12 +64,12 @@ async fn an_earlier_table_is_recorded_for_as_long_as_its_keys_are_remembered() -
 #[tokio::test(start_paused = true)]
 async fn a_table_that_is_fed_from_ever_new_ones_lets_go_of_the_old() -> Result<()> {
     let store = SimStore::new(0, Profile::default());
-    let (node, all) = (Node::start(&store), TableName::parse("archive")?);
+    let (node, all) = (Node::with_heartbeat(&store, None), TableName::parse("archive")?);
     node.tables.create(&all, &schema(), &Default::default(), None).await?;
     let mut counts = Vec::new();
-    for (batch, pause_s) in [(0, 0), (10, 0), (20, 0), (30, 900)] {
+    for (batch, pause_s) in [(0, 0), (10, 0), (20, 0), (30, 25 * 3_600)] {
         sleep(seconds(pause_s)).await;
-        node.create(&[KEPT_FOR]).await?;
+        node.create(&[]).await?;
         node.write(batch).await?;
         let (transaction, view) = (node.tables.transaction(), node.tables.snapshot(&all).await?);
         let table = (&all, &**view.definition());
