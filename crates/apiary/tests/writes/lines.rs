@@ -558,7 +558,7 @@ async fn the_keys_of_each_of_many_tables_are_known_to_the_last() {
     for n in 0..71 {
         send(n).await;
     }
-    assert_eq!(ask("SELECT count(*), count(DISTINCT n) FROM t").await, ["71 71"]);
+    assert_eq!(ask("SELECT count(*), count(DISTINCT n) FROM t").await, ["71,71"]);
 }
 
 #[tokio::test]
@@ -584,7 +584,7 @@ async fn a_key_outlasts_a_copy_by_an_upsert_or_into_other_columns_or_among_other
     resend_around(&[
         "CREATE TABLE s AS SELECT now() AS time, -1.0::DOUBLE AS v FROM range(9)",
         "INSERT INTO s SELECT time, v FROM t",
-        "CREATE OR REPLACE TABLE t AS FROM s WHERE v > 0",
+        "CREATE OR REPLACE TABLE t AS SELECT * FROM s WHERE v > 0",
     ])
     .await;
 }
