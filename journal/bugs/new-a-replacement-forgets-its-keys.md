@@ -30,6 +30,6 @@ A copy that `INSERT` fills now records the same, in the version that has its row
 | **Record it while the table could be a copy** | The source has keys and like columns, the statement has no `ON CONFLICT`, and the table was empty, or ends up with at least half the source's rows and had no more than all. |
 
 A table can so inherit keys after it was made, and a node may still hold its earlier definition. The committer turns such a batch down, and the node reads the ledger (`a_node_that_has_not_seen_a_table_filled_knows_just_the_keys_of_the_copied_rows`).
-Each earlier table costs every keyed write a look-up, so their number has a bound, and `a_key_outlasts_any_number_of_replacements` is expected to fail.
+That guess by size, and a bound of 32 earlier tables, [were deleted later](../keys-follow-rows.md).
 
 **Cost.** One more look-up of a key for each keyed write to such a table.
