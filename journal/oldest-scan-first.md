@@ -43,7 +43,7 @@ All figures are from `crates/swarm/tests/jobs/uneven.rs` with `APIARY_TEST_SHEDS
 
 | change | gain by itself |
 | --- | --- |
-| A board's task of a wide scan waits for those of older scans, for their first 2.5 s, unless they are three times as large | Three scans at once, with slow boards and hiccups: 7.4 and 7.2 s became 6.1 and 6.5, and the mark 3.7 became 2.3 and 2.9. With 1 s of precedence the wait was 6.2, on the first seed. |
+| A board's task of a wide scan waits for those of older scans, for their first 2.5 s, unless they are three times as large | Three scans at once, with slow boards and hiccups: 7.4 and 7.2 s became 6.1 and 6.5, and the mark 3.7 became 2.3 and 2.9. A first form waited 5.7 s on the first seed, and 6.1 with only 1 s of precedence. |
 | Hundreds of boards poll a copy of the board's last entry, so a change costs them nothing | 6,200 GETs of the board became 4,700. Beside small jobs, 90% had heard after 0.9 and 1.7 s in two runs, for 2.0. On a quiet board they hear 0.1 s later. |
 | The asked board polls each relay by itself | Within the noise. |
 | A job's age goes by the time that nodes agree on, and that now corrects a clock which is ahead too | Not timed: the simulated clocks are all right. |
@@ -57,10 +57,10 @@ The simulated processor is shared as the real one is, but has no card beside it.
 | tried | result |
 | --- | --- |
 | Unasked help in every wide stage, also from holders that are late (d1693812) | No shorter a tail, for 4,000 to 5,400 requests more. With the oldest first it does gain: tails of 3.2 and 2.7 s for 3.4 and 4.0, and 0.4 s of the wait. But a scan then makes 20,600 requests for 14,200, and fetches four times the tiles. `MOST_PARTS_PER_TASK` is the switch. |
-| Rounds dealt 0.5 or 0.8 s sooner, tallies twice as often, and less patience for holders | Tails of 3.3 to 3.9 s for 3.2 and 3.8. With the oldest first, 3.0 to 4.1 for 3.3 and 3.4, and up to 1,300 requests more. |
+| Rounds dealt 0.5 or 0.8 s sooner, tallies twice as often, and less patience for holders | Tails of 3.3 to 3.9 s for 3.2 and 3.8. With the oldest first, 3.0 to 4.1 for 3.4 and 3.6, and up to 1,300 requests more. |
 | A half-way mark of 1.4 to 1.6 times, for 2.2 | 3.1 to 3.4 s, with up to 3,000 requests more and twice the fetches. |
 | Judging a board against the quickest quarter of its group | On the farm's records it accused 2.3 to 4% of sound boards' tasks, for 1.2 to 1.8%. That now only tells that a job's tiles are uneven, which had been at the edge of its threshold. |
-| A running score of each board's speed, in place of watching and easing | Not built. Replayed on the records, it knew 61 of the 68 slow boards after one scan, and later 55 to 68 with 15 to 50 sound ones. |
+| A running score of each board's speed, in place of watching and easing | Not built. Replayed on the records, it knew 61 of the 68 slow boards after one scan, and later 51 to 68 with 9 to 50 sound ones. |
 
 ## Two bugs on the way
 
