@@ -26,7 +26,7 @@ Many figures were taken on a busy machine, and say so. See [where the time goes 
 - [Catching up at a fixed cost: manifests and their list](catching-up.md)
 - [A look-up in three short rounds](a-look-up-in-three-short-rounds.md)
 - [What a light question's processor does, with 17,600 files](planning-over-many-files.md)
-- [The rounds after the ledger](the-rounds-after-the-ledger.md), and [where a write's time goes](where-a-writes-time-goes.md)
+- [The rounds after the ledger](the-rounds-after-the-ledger.md), [pages at once and fewer rungs](pages-at-once-and-fewer-rungs.md), and [where a write's time goes](where-a-writes-time-goes.md)
 - [The worst light questions](the-worst-light-questions.md)
 - [Ten years of files: old manifests stay in the bucket](old-manifests.md), and [closed packs stand in for them](closed-packs.md)
 - [Checking every schedule of the commit protocol](model-checking.md)
