@@ -25,7 +25,7 @@ On [the whole farm](the-last-run-of-the-farm.md) the median look-up took 4 round
 
 **A pack's finer rollup is read if it leaves less ragged time for under 10,000 more cells.** That is the price that the planner already put on an object.
 A search for the cheapest ladder was weighed. Its choice would depend on a pack's members, of which a task knows other ones.
-We explained 97 of the farm's routine questions on its own checkpoint and index, which lacks the two top heights. Of the 45 that read packs, 21 read fewer objects, three at the median, and none read more.
+We explained 97 of the farm's routine questions on its own checkpoint and index, which lacks the two top heights. Of the 45 that read packs, 18 read fewer objects, three at the median, and none read more.
 Questions about all fields or sensors mostly keep their ladders. **The requests that this saves were not measured,** since no slice has packs of two heights over dense hours.
 
 **Each file's pages are asked for as soon as it is open,** beside the scans of a light plan, which take those reads over. The early plan does the same in place of verifying and caching them, and goes on for up to 2 s once it is made.
