@@ -54,7 +54,7 @@ The middle column is the old build on the new packs, so it has the layout and no
 | one field's medians | 0.82, 20 | **0.99, 20** | 0.99, 20 |
 
 Bins should gain more in higher packs, where a bin stands for more entries, but **that was not measured.** Nor was the change for counters: a unit test has our estimate of the farm's shares.
-One series now lies in more pages, and costs a tenth or a fifth more. The two packs went from 98 MB to 116, of which 22 were uploaded.
+One series now lies in more pages, and costs a tenth or a fifth more. The two packs went from 98 MB to 116, of which 22 are new.
 For the farm we reckon 12 minutes, most of it on the sheds' uplinks. **Nothing here has run at that size.**
 
 635 random questions that read bins had the old build's answers on this table, 122 of them as jobs.
