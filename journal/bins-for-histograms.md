@@ -9,7 +9,7 @@ On [the last run of the farm](the-last-run-of-the-farm.md) value questions had a
 | `salinity-alarms` | 30 to 46, 1,000 | Every entry beyond the limit is fetched with its time, though only those near the limit tell anything apart. A flag and a counter among the dimensions multiply them. |
 | `h2-soil-temperature-p90` | 31, 400 | A pack of 16 hours had only the *hours* of each sensor, 1.8 million entries, since its days were not three times fewer. A range has some seven such packs at its ends. |
 | `first-warm-soil` | 28, 1,000 | The same hours, in some 150 shards with tails of up to 110 kB. |
-| `farm-pump-wear`, and the like of `metrics` | 19 to 27, 500 | It opened 81 of the lowest packs, of which few had a lean histogram by the day. We infer that the pumps' counter of energy, which stands still for four hours in five, repeated just enough to be kept. |
+| `farm-pump-wear`, and the like of `metrics` | 19 to 27, 500 | It opened 81 of the lowest packs, of which few had a lean histogram by the day. The pumps' counter of energy stands still for four hours in five. In the slice below it has 10.7 rows an entry, where 8 kept it in, and twice the entries of the thirteen gauges together. |
 
 **The least that an exact answer needs,** by arithmetic. An entry's count is noise of about a byte, and a record's time of three or four. So a percentile over nine days of every sensor needs
 some 7 million entries, or 9 MB, from a pyramid of eight. A limit needs only the entries near it, which is a few hundred kB for each pack. Each ragged end adds up to a file of raw rows, 2 to 3 MB, and the histograms of up to seven files.
@@ -53,7 +53,7 @@ The middle column is the old build on the new packs, so it has the layout and no
 | one sensor's median | 0.97, 22 | **1.12, 31** | 1.07, 29 |
 | one field's medians | 0.82, 20 | **0.99, 20** | 0.99, 20 |
 
-Bins should gain more in higher packs, where a bin stands for more entries, but **that was not measured.** Nor was the change for counters: a unit test has our estimate of the farm's shares.
+Bins should gain more in higher packs, where a bin stands for more entries, but **that was not measured.** Nor was the change for counters: the slice has too few files of `metrics` for a pack, so only a unit test has its shares.
 One series now lies in more pages, and costs a tenth or a fifth more. The two packs went from 98 MB to 116, of which 22 are new.
 For the farm we reckon 12 minutes, most of it on the sheds' uplinks. **Nothing here has run at that size.**
 
