@@ -36,7 +36,7 @@ Many figures were taken on a busy machine, and say so. See [where the time goes 
 - [Bursts: keeping each prefix under S3's limit](bursts.md)
 - [Relieving a slow store, and getting over the loss of half](a-slow-store.md)
 - [Bulk transfers give way](bulk-transfers-give-way.md), [also to writes](writes-beside-scans.md), and [what makes progress is not started again](progress-is-not-raced.md)
-- [A rhythm for commits](a-rhythm-for-commits.md), and [bundles](bundles.md) for many tables
+- [A rhythm for commits](a-rhythm-for-commits.md), [bundles](bundles.md) for many tables, and [a calm swarm's bill](a-calm-swarms-bill.md)
 - [Writes at a hundred times the rate](writes-at-a-hundred-times-the-rate.md), and [new tags that rewrite nothing](new-tags.md)
 - [What connections cost](what-connections-cost.md)
 - [A few megabytes on an idle link](a-few-megabytes-on-an-idle-link.md), and [a store that says "slow down"](a-store-that-says-slow-down.md)
