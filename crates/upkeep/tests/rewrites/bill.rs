@@ -1,7 +1,7 @@
 //! The month's bill and the waits of writes, on a swarm that has settled. `--nocapture` prints the figures.
 //!
 //! `APIARY_TEST_FARM=boards=700,writers=300,flush=5,tables=1` changes the farm of the first test. The other settings are
-//! `median` (of a request, in ms), `seconds` and `seed`.
+//! `median` (of a request, in ms), `settle` (the seconds before the first write; after 1,200 the swarm is dormant), `seconds` and `seed`.
 #![allow(clippy::unwrap_used, reason = "helpers of tests")]
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -21,7 +21,6 @@ use crate::many_tables::name;
 const MONTH: Duration = seconds(30 * 24 * 3_600);
 const SHEDS: usize = 40;
 const ROWS_PER_SECOND: u64 = 2_500;
-const SETTLED_AFTER: Duration = seconds(400);
 const WRITERS_SETTLED_AFTER: Duration = seconds(80);
 
 #[derive(Debug, Clone, Copy)]
@@ -31,12 +30,21 @@ struct Farm {
     flush: u64,
     tables: u64,
     median: u64,
+    settle: u64,
     seconds: u64,
     seed: u64,
 }
 
-const GATEWAYS: Farm =
-    Farm { boards: 40, writers: 40, flush: 10, tables: 1, median: 100, seconds: 120, seed: 1 };
+const GATEWAYS: Farm = Farm {
+    boards: 40,
+    writers: 40,
+    flush: 10,
+    tables: 1,
+    median: 100,
+    settle: 400,
+    seconds: 120,
+    seed: 1,
+};
 
 struct Month {
     /// Without polling for jobs.
@@ -98,7 +106,7 @@ impl Farm {
         for table in &tables {
             nodes[0].tables.create(table, &schema, &options, None).await.unwrap();
         }
-        sleep(SETTLED_AFTER).await;
+        sleep(seconds(self.settle)).await;
 
         let (began, flush) = (env.now(), seconds(self.flush));
         let counted_from = began + WRITERS_SETTLED_AFTER;
@@ -176,6 +184,7 @@ async fn a_table_with_forty_gateways_is_cheap_and_its_writes_are_quick() {
             "flush" => &mut farm.flush,
             "tables" => &mut farm.tables,
             "median" => &mut farm.median,
+            "settle" => &mut farm.settle,
             "seconds" => &mut farm.seconds,
             "seed" => &mut farm.seed,
             _ => panic!("{name} is no setting"),
