@@ -279,20 +279,9 @@ impl Follower<'_> {
         let after = |round_trips| commit_request.sent_at + bucket.round_trip() * round_trips;
         let (round_trip, timetable) = (bucket.round_trip(), commit_request.timetable);
         let slower_pace = self.forecast.gap().unwrap_or_default().saturating_sub(USUAL_GAP);
-        let slower_pace = slower_pace
-            + if self.context.is_calm() { super::knob_ms("late", 0.0) } else { Duration::ZERO };
         let waits_for = timetable.map_or(slower_pace, |it| it.period(bucket));
         let late = after(5).max(commit_request.sent_at + LATE_AFTER) + waits_for;
-        let due = Due {
-            earliest_head_hint: after(if self.context.is_calm() {
-                super::knob("hint", 3.0) as u32
-            } else {
-                3
-            }),
-            first_read: None,
-            latest: None,
-            late,
-        };
+        let due = Due { earliest_head_hint: after(3), first_read: None, latest: None, late };
         Some(match timetable {
             _ if is_near(bucket) => Due {
                 earliest_head_hint: after(5),

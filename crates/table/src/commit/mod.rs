@@ -80,15 +80,3 @@ pub(crate) use writer::{OwnWriteQueue, Writer};
 /// The kind of holding by which a lease names a table. It covers both the node's write queue and
 /// the table's ledger, so fencing the node closes both.
 pub(crate) const HOLDING_KIND: &str = "table";
-
-pub(crate) fn knob(name: &str, default: f64) -> f64 {
-    static ALL: std::sync::OnceLock<String> = std::sync::OnceLock::new();
-    let all = ALL.get_or_init(|| std::env::var("KNOBS").unwrap_or_default());
-    all.split(',')
-        .filter_map(|it| it.split_once('='))
-        .find(|it| it.0 == name)
-        .map_or(default, |it| it.1.parse().unwrap())
-}
-pub(crate) fn knob_ms(name: &str, default: f64) -> std::time::Duration {
-    std::time::Duration::from_millis(knob(name, default) as u64)
-}

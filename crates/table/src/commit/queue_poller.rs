@@ -39,13 +39,8 @@ use crate::{Error, Result, TableName};
 const DOUBT_FOR: Duration = Duration::from_secs(30);
 /// Even a trusted listing is checked now and then, or its going stale would pass unnoticed.
 const SPOT_CHECK_EVERY: Duration = Duration::from_secs(15);
-/// While most commit requests come when they are due, the others are found within this time.
-const LOOK_FOR_STRAYS_EVERY: Duration = Duration::from_secs(1);
-/// So few write queues that have no timer are probed, and only one look in so many is a listing.
-const FEW_STRAYS: usize = 4;
-const LOOKS_PER_LISTING: u32 = 5;
-/// A writer that is early rings, unless it is of an older build.
-const PROBE_BEFORE_DUE_EVERY: Duration = Duration::from_secs(2);
+/// Between listings, while most commit requests come when they are due.
+const LIST_FOR_STRAYS_EVERY: Duration = Duration::from_secs(1);
 /// While most write queues are written in bundles, the rest need be found no sooner than those.
 const PROBE_BESIDE_BUNDLES_EVERY: Duration = Duration::from_millis(900);
 /// Stands for the gap of a write queue that has had only one commit request.
@@ -86,8 +81,6 @@ enum Probed {
 struct Listing {
     /// Whether write queues may leave it to the listing to notice their commit requests.
     relied_on: bool,
-    /// Whether listings are so seldom that they do not serve a write queue which has no timer.
-    is_sparse: bool,
     /// Whether many write queues are written in bundles, and so the rest need be found no sooner than those.
     is_mostly_bundled: bool,
     /// The commit requests that were read last, and when. A fresh listing shows those not yet deleted.
@@ -343,44 +336,17 @@ impl WriteQueues {
                 // Under heavy traffic a listing takes several pages, and probing each write queue
                 // when its next commit request is expected finds them anyway.
                 Ok(Some(commit_requests)) => {
-                    let least = if is_for_strays { LOOK_FOR_STRAYS_EVERY } else { list_every };
+                    let least = if is_for_strays { LIST_FOR_STRAYS_EVERY } else { list_every };
                     least.max(Duration::from_millis(commit_requests as u64 / 2))
                 }
                 Ok(None) => DOUBT_FOR,
                 Err(_) => list_every,
             };
             env.sleep_until(started + pause).await;
-            for _ in 1..LOOKS_PER_LISTING {
-                if !self.choose_sparse_listings(is_for_strays) {
-                    break;
-                }
-                env.sleep(LOOK_FOR_STRAYS_EVERY).await;
-            }
             if !pays {
                 self.list_now.notified().await;
             }
         }
-    }
-
-    /// Whether the few write queues that have no timer are to be probed, in place of a listing `for_strays`.
-    fn choose_sparse_listings(&self, for_strays: bool) -> bool {
-        let now = self.shared.bucket.env().now();
-        let is_stray = |clues: &Clues| {
-            (clues.is_awake(now) || clues.rung.is_some_and(|at| now - at < USUAL_GAP))
-                && !clues.is_bundled
-                && clues.awaited(now).is_none()
-        };
-        let watched = self.watched.lock();
-        let strays = Vec::from_iter(watched.values().filter(|(it, _)| is_stray(&it.clues.lock())));
-        let mut listing = self.shared.listing.lock();
-        let is_sparse = for_strays
-            && listing.relied_on
-            && strays.len() <= FEW_STRAYS
-            && super::knob("sparse", 1.0) > 0.0;
-        if !std::mem::replace(&mut listing.is_sparse, is_sparse) && is_sparse {
-            strays.iter().for_each(|(write_queue, _)| write_queue.wake.notify_one());
-        }
-        is_sparse
     }
 
     /// Wakes the write queues in which a listing shows new commit requests. Returns how many it showed, or `None`
@@ -533,10 +499,8 @@ impl Shared {
             return Some(keen);
         }
         let rhythm = clues.rhythm.filter(|_| clues.is_awake(now) && !clues.is_bundled)?;
-        let Listing { relied_on: is_listed, is_sparse, is_mostly_bundled, .. } =
-            *self.listing.lock();
+        let Listing { relied_on: is_listed, is_mostly_bundled, .. } = *self.listing.lock();
         let routine = env.jitter(match is_listed {
-            true if is_sparse => LOOK_FOR_STRAYS_EVERY,
             true => SPOT_CHECK_EVERY,
             false if is_mostly_bundled => PROBE_BESIDE_BUNDLES_EVERY,
             false => probe_interval(&self.bucket),
@@ -547,15 +511,8 @@ impl Shared {
             }
             Some(due) if !(is_listed && is_near(&self.bucket)) => {
                 // A probe that is sent just after its commit request would overtake it half the time.
-                let until_landed =
-                    (due + round_trip.mul_f64(super::knob("probe", 0.5)) - now).max(keen);
-                match is_listed {
-                    true => until_landed,
-                    false if is_near(&self.bucket) || super::knob("sparse", 1.0) == 0.0 => {
-                        until_landed.min(routine)
-                    }
-                    false => until_landed.min(PROBE_BEFORE_DUE_EVERY),
-                }
+                let until_landed = (due + round_trip / 2 - now).max(keen);
+                if is_listed { until_landed } else { until_landed.min(routine) }
             }
             _ => routine,
         })

@@ -31,7 +31,7 @@ struct WakeHint {
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(crate) enum WakeHints {
-    /// From a write queue that is left alone because it is written in bundles, or is not due. It is no sign that others have rung.
+    /// From a write queue that is left alone because it is written in bundles. It is no sign that others have rung.
     Routine,
     Main,
     MainAndSide,

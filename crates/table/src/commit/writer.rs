@@ -16,7 +16,7 @@ use super::commit_request::{CommitRequest, Outlook, Request};
 use super::draft::QueuedRequest;
 use super::follower::{self, Decision, Outstanding, Unanswered, Waiter};
 use super::head_hint::HeadHint;
-use super::polling_rate::{PollingRate, is_near};
+use super::polling_rate::PollingRate;
 use super::post_commit_work::{self, Won};
 use super::posting::{Fate, Posting};
 use super::wake_hints::{self, WakeHints};
@@ -39,7 +39,6 @@ const MOST_SENDINGS: usize = 3;
 /// If the pin on a recent base version lands within this time, the version still counts as recent
 /// and need not be read again.
 const PROMPT_PIN: Duration = Duration::from_secs(1);
-const CALM_AFTER: Duration = Duration::from_secs(20);
 const RETRY: Duration = Duration::from_millis(500);
 
 /// The handle on a writer. Dropping it stops the writer's work.
@@ -310,12 +309,6 @@ impl Context {
         }
     }
 
-    /// Whether the swarm has had no job of late. Writes take about half a second longer beside scans, so without any
-    /// there is time to spare, and it is spent on fewer requests.
-    pub(crate) fn is_calm(&self) -> bool {
-        self.common.tables.upgrade().is_some_and(|it| it.member().has_had_no_jobs_for(CALM_AFTER))
-    }
-
     pub(crate) fn is_held(&self) -> bool {
         self.write_queue.hold.initialized()
     }
@@ -333,7 +326,6 @@ impl Context {
         let bucket = &self.ledger.bucket;
         let (mut slot, mut base_version) = *self.write_queue.next.lock();
         let (mut last_posted, mut is_next_bundled) = (None::<Moment>, false);
-        let mut announced = None::<Moment>;
         let (mut backlog, mut cadence) = (std::collections::VecDeque::new(), Cadence::default());
         loop {
             if backlog.is_empty() {
@@ -362,12 +354,10 @@ impl Context {
             }
             let now = bucket.env().now();
             let polling_rate = PollingRate::after(last_posted.replace(now).map(|last| now - last));
-            let is_early = announced.is_some_and(|due| now + bucket.round_trip() < due);
             if taken[0].0.is_append() {
                 cadence.note(now);
             }
             let due = cadence.next_due().filter(|&due| due > now);
-            announced = due;
             let timetable = self.common.bundle_sender.note(&self.ledger.table, now, due);
             let has_company = timetable.is_some();
             let outlook = Outlook {
@@ -416,22 +406,9 @@ impl Context {
                 match polling_rate {
                     PollingRate::Rested => self.wake(self.lease.node(), WakeHints::Main),
                     _ if was_foretold => self.wake(self.lease.node(), hints),
-                    // The committer does not look for it until it is due.
-                    _ if is_early
-                        && !self.is_committer()
-                        && !is_near(bucket)
-                        && super::knob("sparse", 1.0) > 0.0 =>
-                    {
-                        self.wake(self.lease.node(), WakeHints::Routine)
-                    }
                     _ => {}
                 }
-                let is_unhurried = polling_rate == PollingRate::Steady
-                    && self.is_calm()
-                    && super::knob("unhurried", 0.0) > 0.0;
-                posting
-                    .fill_slot(&if is_unhurried { bucket.unhurried() } else { bucket.clone() })
-                    .await?;
+                posting.fill_slot().await?;
             }
             slot = slot.next();
             // Pausing lets requests that come close together share a commit request, so that the
