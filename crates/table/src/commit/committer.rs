@@ -49,9 +49,8 @@ const CROWD: usize = 32;
 const COMMIT_REQUESTS_PER_VERSION: f64 = 4.0;
 const STEADY_PACE: RangeInclusive<Duration> =
     Duration::from_millis(400)..=Duration::from_millis(600);
-/// Writes take about half a second longer beside scans. Without any, half of that is spent on fewer versions.
+/// Added while the swarm [is calm](Context::is_calm).
 const SLOWER_IF_CALM: Duration = Duration::from_millis(250);
-const CALM_AFTER: Duration = Duration::from_secs(20);
 /// Early copies of a version's two PUTs cost about one more, which so many writers can afford between them.
 const WORTH_PRESSING: usize = 8;
 /// Commit requests that one listing showed are read side by side. The last is waited for only this long.
@@ -247,10 +246,7 @@ impl Committer<'_> {
                     let pace = COMMIT_REQUESTS_PER_VERSION / traffic.commit_requests_per_second;
                     let pace = Duration::from_secs_f64(pace)
                         .clamp(*STEADY_PACE.start(), *STEADY_PACE.end());
-                    let tables = self.context.common.tables.upgrade();
-                    let is_calm =
-                        tables.is_some_and(|it| it.member().has_had_no_jobs_for(CALM_AFTER));
-                    if is_calm { pace + SLOWER_IF_CALM } else { pace }
+                    if self.context.is_calm() { pace + SLOWER_IF_CALM } else { pace }
                 }
                 false => SLOWEST_PACE.min(PACE_PER_WRITE_QUEUE * others),
             };

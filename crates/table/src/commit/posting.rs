@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use apiary_bucket::{Claim, Slot};
+use apiary_bucket::{Bucket, Claim, Slot};
 use apiary_swarm::LeaseLost;
 use bytes::Bytes;
 use tokio::sync::oneshot;
@@ -73,8 +73,8 @@ impl<'a> Posting<'a> {
 
     /// The PUT is retried until its outcome is known. The committer reads slots in order, so a
     /// slot that was left empty would hide every later commit request.
-    pub(super) async fn fill_slot(&self) -> Result<()> {
-        let (bucket, key) = (&self.context.ledger.bucket, &self.key);
+    pub(super) async fn fill_slot(&self, bucket: &Bucket) -> Result<()> {
+        let key = &self.key;
         loop {
             match bucket.claim(key, self.bytes.clone()).await {
                 Ok(Claim::Won) => break,

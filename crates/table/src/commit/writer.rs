@@ -39,6 +39,7 @@ const MOST_SENDINGS: usize = 3;
 /// If the pin on a recent base version lands within this time, the version still counts as recent
 /// and need not be read again.
 const PROMPT_PIN: Duration = Duration::from_secs(1);
+const CALM_AFTER: Duration = Duration::from_secs(20);
 const RETRY: Duration = Duration::from_millis(500);
 
 /// The handle on a writer. Dropping it stops the writer's work.
@@ -309,6 +310,12 @@ impl Context {
         }
     }
 
+    /// Whether a large swarm has had no job of late. Writes take about half a second longer beside scans, so without any
+    /// there is time to spare, and it is spent on fewer requests.
+    pub(crate) fn is_calm(&self) -> bool {
+        self.common.tables.upgrade().is_some_and(|it| it.member().has_had_no_jobs_for(CALM_AFTER))
+    }
+
     pub(crate) fn is_held(&self) -> bool {
         self.write_queue.hold.initialized()
     }
@@ -408,7 +415,9 @@ impl Context {
                     _ if was_foretold => self.wake(self.lease.node(), hints),
                     _ => {}
                 }
-                posting.fill_slot().await?;
+                let is_unhurried = polling_rate == PollingRate::Steady && self.is_calm();
+                let bucket = if is_unhurried { bucket.unhurried() } else { bucket.clone() };
+                posting.fill_slot(&bucket).await?;
             }
             slot = slot.next();
             // Pausing lets requests that come close together share a commit request, so that the
