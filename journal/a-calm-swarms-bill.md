@@ -21,7 +21,7 @@ Nobody had run keyed writes for minutes on the final code.
 | GB read | 177, 189 | 632, 604 | 767, 665 |
 | a write's p99, s | 1.52, 1.71 | 1.36, 1.49 | 2.26, 2.62 |
 
-Polling for jobs adds $293 while people are asking. A dormant swarm polls a quarter as often, so if they ask for ten hours a day it is about $170.
+Polling for jobs adds $293 while people are asking. A dormant swarm takes $82, so if they ask for ten hours a day it is about $170.
 
 ## What each change gains
 
@@ -30,7 +30,7 @@ Polling for jobs adds $293 while people are asking. A dormant swarm polls a quar
 | The catalog is read when the board of jobs has changed, and otherwise every ten minutes. Whoever changes it adds an entry to the board | $26, and a few less with 200 scans a day | If that node dies first, a new alert can begin a quarter of an hour late |
 | A watcher looks between two heartbeats only if there has been a job | $24, likewise | |
 | Versions are 0.25 s further apart while no job has been open for 20 s | $15 with gateways, $45 with 300 writers | 0.1 to 0.2 s at the p99, but none beside scans |
-| A commit request is then copied only after 0.5 s. This came after the table above | $39 with 300 writers, $3 with gateways | none seen at the p99 |
+| A commit request is then copied only after 0.5 s. This came after the table above | $28 to $39 with 300 writers | none seen at the p99 |
 | A committer's own part of a bundle waits for the next listing | $31 | |
 | Bundles are listed at the ticks of the store's clock, and their writers read when the versions are due | about $85 at the same period | |
 | Bundles of eight tables or more are listed every 1.2 s, not 0.8 | about $150 | 0.3 s at the p99 |
@@ -66,8 +66,16 @@ Those batches take 80 kB, just over the 64 KiB that travelled in a commit reques
 We had thought that a higher limit needed word from the committer. But a writer already sees how many commit requests each version answers, and how far apart versions are.
 If each takes 7 MB a second divided by that rate, their sum stays within what a committer has carried. A writer whose answer took 2 s goes back to 64 KiB.
 
-In the simulation, twenty writers of 160 kB every 2 s then share their files. **It has not been shown on real nodes.** Our one try had 100 nodes on under two cores of a crowded machine.
-Every answer took over 2 s there, so every batch stayed a file, and the tail grew to 2,400.
+These are single runs of under a minute on real nodes, which shared four cores with compilers. Every count of rows was exact.
+
+| | files written a second | most unmerged | median, p99, s | $ a month |
+| --- | --- | --- | --- | --- |
+| 30 writers of 125 kB every 5 s, before | 6.5 | 209 | 1.33, 1.93 | 568 |
+| after | 2.1 | 71 | 1.13, 1.59 | 391 |
+| after: 50,000 rows a second from 45 writers, every 2 s | 2.0 | 79 | 1.29, 2.99 | 1,096 |
+| after: the same from 100 | 51 | **2,375** | **5.4, 9.9** | 3,050 |
+
+The last run had under two cores in all. Its answers took over 2 s, and so every batch stayed a file. **The run with 300 writers needs a quiet machine, and is not among these.**
 
 ## What is left
 
