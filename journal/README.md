@@ -155,7 +155,7 @@ Many figures were taken on a busy machine, and say so. See [where the time goes 
 - [What the history checker and the reviews found](independent-checks.md), and [a review of changed tests](reviewing-changed-tests.md), with [a later one](reviewing-the-tests-changed-after-b51c7532.md)
 - [Reviewing the tests that may have been weakened](reviewing-the-weakened-tests.md), and [those that were changed for format 3](reviewing-the-tests-changed-for-format-3.md)
 - [Rows in doubt](rows-in-doubt.md): when a load refuses, and what `--only-new` leaves out.
-- [Keys follow rows](keys-follow-rows.md): a batch counts once through any number of replacements.
+- [Keys follow rows](keys-follow-rows.md): a batch counts once through any number of replacements, and [a test of that](testing-keys-that-follow-rows.md).
 - [An audit of the known losses](auditing-the-known-losses.md), with a forwarder's order of lines, a copied card and three restored tests.
 - [A loader without guesses](a-loader-without-guesses.md): one row in doubt refuses a file, and half a line is replaced only in the same file.
 - Reviewing the tests that changed after f851d74f: those [of writes, jobs and the checker](reviewing-the-tests-changed-after-f851d74f.md), [of stored data](reviewing-the-tests-of-stored-data.md), [of `--only-new` and several losses](reviewing-the-tests-of-only-new-and-of-several-losses.md), and [of resent types and blanked fields](reviewing-the-tests-of-resent-types-and-blanked-fields.md)

@@ -18,15 +18,15 @@
 
 - **No bound.** A run of keys now says which versions it covers. An ancestor is dropped once its name's ledger has no key of its time, so a table that had no key is never recorded.
   Those of other names also lapse after their `key_retention`, by measured time, since a dropped table's ledger never forgets. They moved to a property of their own, which no write parses.
-- **One rule for both statements.** Rows that reach the output without an aggregate or a `DISTINCT` are copies. Merged rows are too, if the target has most of the source's columns. A table of the ancestor's own name inherits from any source that has recorded it.
+- **The plan says what is a copy.** At first one rule served both statements: rows that reach the output without an aggregate or a `DISTINCT` are copies, and so are merged ones if the target has most of the source's columns. That [doubled some batches and dropped others](testing-keys-that-follow-rows.md), so each statement now has its own.
 - **An upsert records its sources,** as a transaction. Such a one used to fail if a rival changed its count. Its client has not been told that yet, so it is now applied again.
 
 ## What it costs
 
-- An `INSERT ... SELECT` and a `CREATE TABLE ... AS` are turned into a logical plan once more, and the first reads its ledgers up to twice more. Neither was timed.
+- An `INSERT ... SELECT` and a `CREATE TABLE ... AS` into a narrower table can be turned into a logical plan once more, and the first always reads its ledgers up to twice more.
 - A load from a staging table that has had keys since the last one takes a version to itself. The guess by size had spared those.
 - A keyed write looks up one key for each replacement whose keys the ledger still has, which on a quiet table can be several times `key_retention`, and its commit request has 75 bytes for each. A forwarder's request is parted if it would name over 65,536.
 
 ## What no fix can reach
 
-A summary with other columns, from which its source is then made again, has new keys. Nothing tells "seed the table and load it again" from "keep only the totals, and let a late retry count once": the statements are the same, and the right answers are opposite. The released promise decides it.
+A summary with other columns that `INSERT` filled, from which its source is then made again, has new keys. Nothing tells "seed the table and load it again" from "keep only the totals, and let a late retry count once": the statements are the same, and the right answers are opposite. The released promise decides it.

@@ -47,7 +47,7 @@ fn handlers() -> Vec<Handler> {
         handler::<write::CheckMaterialized>(),
         handler::<write::DescribeQuery>(),
         handler::<write::FindCandidates>(),
-        handler::<write::FindUnmerged>(),
+        handler::<write::FindPassages>(),
         handler::<write::PlanAlteration>(),
         handler::<write::PlanColumns>(),
         handler::<write::PlanConflictUpdate>(),

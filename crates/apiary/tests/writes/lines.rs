@@ -471,15 +471,64 @@ async fn a_list_of_sensors_hands_down_no_keys_of_their_readings() {
     ask("CREATE TABLE made AS SELECT DISTINCT sensor FROM t").await;
     ask("CREATE TABLE merged (sensor INT PRIMARY KEY)").await;
     ask("INSERT INTO merged SELECT sensor FROM t ON CONFLICT DO NOTHING").await;
+    ask("CREATE TABLE picked (sensor INT)").await;
+    for list in ["SELECT sensor FROM t LIMIT 1", "SELECT 7 EXCEPT SELECT sensor FROM t"] {
+        ask(&format!("INSERT INTO picked {list}")).await;
+    }
     ask("DROP TABLE t").await;
     ask("CREATE TABLE t (sensor INT, v INT)").await;
     ask("INSERT INTO t SELECT sensor, 0 FROM filled JOIN made USING (sensor)").await;
     send().await;
     assert_eq!(ask("SELECT v FROM t ORDER BY v").await, ["0", "5"]);
-    ask("CREATE OR REPLACE TABLE t AS SELECT sensor, 0 AS v FROM made JOIN merged USING (sensor)")
-        .await;
+    let lists = ["made", "merged", "filled", "picked"].map(|it| format!("SELECT sensor FROM {it}"));
+    let all = lists.join(" UNION ALL ");
+    ask(&format!(
+        "CREATE OR REPLACE TABLE t AS SELECT 1 AS sensor, 0 * count(*) AS v FROM ({all})"
+    ))
+    .await;
     send().await;
     assert_eq!(ask("SELECT v FROM t ORDER BY v").await, ["0", "5"]);
+}
+
+#[tokio::test]
+async fn a_table_that_is_seeded_with_labels_takes_its_batches_again() {
+    for (columns, fill) in [
+        ("sensor INT", "SELECT sensor FROM t"),
+        ("sensor INT", "SELECT sensor FROM t WHERE v > 3"),
+        ("sensor INT, v DOUBLE, a INT, b INT, c INT", "SELECT * FROM t"),
+    ] {
+        let rig = start(1, Profile::DIRECT).await;
+        let client = rig.client();
+        let ask = async |sql: &str| client.sql_patiently(sql).await.unwrap().lines();
+        let send = async || {
+            let request =
+                client.request(Method::POST, "/v1/tables/t/rows").header("Idempotency-Key", 1);
+            let request = request.header("Content-Type", "text/csv").body("sensor,v\n1,5");
+            request.send().await.unwrap().error_for_status().unwrap();
+        };
+        ask("CREATE TABLE t (sensor INT, v DOUBLE, a INT, b INT, c INT)").await;
+        send().await;
+        ask(&format!("CREATE TABLE s ({columns})")).await;
+        ask(&format!("INSERT INTO s {fill}")).await;
+        ask("DROP TABLE t").await;
+        ask("CREATE TABLE t (sensor INT, v DOUBLE)").await;
+        ask("INSERT INTO t (sensor) SELECT DISTINCT sensor FROM s").await;
+        send().await;
+        assert_eq!(ask("SELECT count(v) FROM t").await, ["1"], "lost after {fill}");
+    }
+}
+
+#[tokio::test]
+async fn a_key_outlasts_a_replacement_by_way_of_a_narrow_summary() {
+    for summary in [
+        "SELECT sum(v) AS v FROM t GROUP BY time",
+        "SELECT DISTINCT v FROM t",
+        "SELECT count(*) AS v FROM (SELECT DISTINCT * FROM t) GROUP BY time",
+        "SELECT (SELECT count(*) FROM t) AS v",
+    ] {
+        let back = "CREATE OR REPLACE TABLE t AS SELECT now() AS time, v::DOUBLE AS v FROM s";
+        resend_around(&[&format!("CREATE TABLE s AS {summary}"), back]).await;
+    }
 }
 
 #[tokio::test]

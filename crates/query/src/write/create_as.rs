@@ -28,7 +28,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Report;
 use super::materialized_view::Layout;
-use super::provenance::{Sources, unmerged_tables};
+use super::provenance::Sources;
 use crate::engine::Engine;
 use crate::request::{Answer, Request};
 use crate::worker::{Call, Context, Permit, Session};
@@ -76,8 +76,8 @@ impl Engine {
             Created::Table { options } => {
                 let reads_itself = catalog.snapshot(&name).is_some();
                 let schema = Schema::new(Vec::from_iter(columns.iter().map(stored_column)));
-                let unmerged = unmerged_tables(request, (&source, &catalog), &permit).await?;
-                let sources = Sources::new(&catalog, &schema, &unmerged);
+                let sources =
+                    Sources::of_creation(request, (&source, &catalog), &schema, &permit).await?;
                 drop(catalog);
                 let table = NewTable {
                     name: &name,

@@ -1,7 +1,5 @@
 //! `INSERT`.
 
-use std::collections::BTreeSet;
-
 use apiary_exec::error::{Error, Result};
 use apiary_exec::runtime::Class;
 use apiary_exec::runtime::rewrites::Rewrites;
@@ -12,7 +10,7 @@ use futures::future::OptionFuture;
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt};
 
-use super::provenance::{Sources, unmerged_tables};
+use super::provenance::{Passages, Sources, find_passages};
 use super::returning::Returning;
 use super::{Report, target};
 use crate::engine::Engine;
@@ -37,16 +35,17 @@ impl Engine {
         let Needs { tables, past, .. } = &source.needs;
         let reads_others = !past.is_empty() || tables.keys().any(|it| it != table);
         // An upsert merges rows too.
-        let unmerged = match reads_others && on_conflict.is_none() {
+        let passages = match reads_others && on_conflict.is_none() {
             true => {
                 let find = async {
                     let (catalog, _) =
                         self.pin_for_rewrite(request, &source, &permit, None).await?;
-                    unmerged_tables(request, (&source, &catalog), &permit).await
+                    let columns = target(&catalog, table)?.definition().schema.clone();
+                    find_passages(request, (&source, &catalog), &columns, &permit).await
                 };
                 Box::pin(find).await
             }
-            false => Ok(BTreeSet::new()),
+            false => Ok(Passages::new()),
         };
         let rule =
             self.plan_conflict_rule(request, table, on_conflict, &source.needs, &permit).await?;
@@ -64,7 +63,9 @@ impl Engine {
             Err(error) => (self.tables.snapshot(table).await?, Err(error)),
         };
         let sources = match &planned {
-            Ok((catalog, _)) => Sources::new(catalog, &snapshot.definition().schema, &unmerged?),
+            Ok((catalog, _)) => {
+                Sources::of_insert(catalog, &snapshot.definition().schema, &passages?)
+            }
             Err(_) => Sources::default(),
         };
         let mut append = match &request.transaction {

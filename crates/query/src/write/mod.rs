@@ -41,7 +41,7 @@ pub(crate) use self::delete::PlanCondition;
 pub(crate) use self::explain::EXPLAIN_COLUMNS;
 pub(crate) use self::materialized_view::CheckMaterialized;
 pub(crate) use self::on_conflict::{PlanConflictUpdate, ResolveConflicts};
-pub(crate) use self::provenance::FindUnmerged;
+pub(crate) use self::provenance::FindPassages;
 pub(crate) use self::remote::{FindCandidates, TestRows};
 pub(crate) use self::returning::ReturnRows;
 use apiary_exec::error::{Error, ErrorKind, Result};

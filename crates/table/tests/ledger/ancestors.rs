@@ -1,7 +1,7 @@
 //! No count limits a table's ancestors, so each must lapse with its keys.
 
 use apiary_bucket::sim::{Profile, SimStore};
-use apiary_table::{Provenance, Result, TableName};
+use apiary_table::{Error, Provenance, Result, TableName};
 use tokio::time::sleep;
 
 use crate::farm::{Node, readings, rows, schema, seconds};
@@ -48,6 +48,10 @@ async fn an_earlier_table_is_recorded_for_as_long_as_its_keys_are_remembered() -
         replace(&node, &readings()).await?;
     }
     assert_eq!(ancestors(), 40, "only those count that had a key");
+    // Each key of a gathered write is named once for each of them, and one request holds 65,536.
+    node.tables.check_gathering(&readings(), 1_638).await?;
+    let refusal = node.tables.check_gathering(&readings(), 1_639).await;
+    assert!(matches!(refusal, Err(Error::NotTogether)), "{refusal:?}");
 
     for batch in 40..440 {
         node.write(batch * 10).await?;
