@@ -119,7 +119,9 @@ pub async fn with_quantiles_in_two_passes(
                 let groups = least_groups(state, it)?;
                 let is_crowded = groups >= MANY_GROUPS
                     && expected_rows / groups / MOST_LARGE_GROUPS_IN_ONE <= LARGE_GROUP_ROWS;
-                quantile::rewrite(it, Pass { is_crowded, ..Pass::of(expected_rows) }, 0)
+                let large_group_rows = LARGE_GROUP_ROWS;
+                let pass = Pass { large_group_rows, expected_rows, is_crowded, is_coarse: false };
+                quantile::rewrite(it, pass, 0)
             };
             return rewrite_by(&[&rule], state, plan);
         }

@@ -8,8 +8,6 @@
 //! values that are [confined](super::quantile) to them. Only an infinity can stand for a value outside, and whatever is made
 //! from one is not finite. So **a finite quantile is exact, however wrong the estimate was.** If any is not, the
 //! query fails before its first row, and the engine runs it again without estimates.
-//!
-//! Brackets that would keep too many values, as those of a daily wave do, are narrowed by one more pass.
 
 use std::sync::Arc;
 
@@ -31,7 +29,7 @@ use datafusion::logical_expr::{
 use futures::future::try_join_all;
 
 use super::estimate::{Cell, Effort, Group};
-use super::quantile::{Pass, Quantile, Quantiles};
+use super::quantile::{Quantile, Quantiles};
 use super::{can_read_again, column, dictionary_bytes, named_like, optimised_again, sample};
 use crate::optimizer::Planning;
 use crate::optimizer::planning::TIME_LIMIT;
@@ -57,7 +55,7 @@ const MOST_CHEAP_VALUES: f64 = 3e6;
 const MOST_AGGREGATES: usize = 4;
 const ARE_EXACT: &str = "__are_exact";
 
-/// The optimised `plan`, with its quantiles confined to estimated brackets wherever those can be had.
+/// The optimised `plan`, with its quantiles confined to estimated brackets wherever those are narrow.
 pub(crate) async fn with_estimated_brackets(
     planning: &Planning,
     packs: &Indexes,
@@ -118,25 +116,18 @@ async fn estimated(
                 None => return Ok(None),
             }
         }
-        let (mut all, mut are_wide) = (Vec::new(), false);
+        let (size, mut all) = ((rows as f64, by_values.len() as f64), Vec::new());
         for (reading, alike) in readings.iter().zip(&by_values) {
-            let share = (rows as f64, by_values.len() as f64);
-            let Some((brackets, is_wide)) =
-                brackets((&preview, aggregate), (reading, alike), share).await?
-            else {
-                return Ok(None);
-            };
-            all.push(known::encode(&brackets)?);
-            are_wide |= is_wide;
+            match brackets((&preview, aggregate), (reading, alike), size).await? {
+                Some(brackets) => all.push(known::encode(&brackets)?),
+                None => return Ok(None),
+            }
         }
-        // A series by itself takes no more than two passes in any case.
-        let are_of_use = !(are_wide && preview.is_by_series());
-        let fit = all.iter().all(|it| it.len() <= known::MOST_BYTES);
-        Ok((are_of_use && fit).then_some((all, are_wide.then_some(rows))))
+        Ok(all.iter().all(|it| it.len() <= known::MOST_BYTES).then_some(all))
     };
     let key = format!("brackets of {}", LogicalPlan::Aggregate(aggregate.clone()).display_indent());
     let estimate = async { planning.env.timeout(TIME_LIMIT, estimate).await.unwrap_or(Ok(None)) };
-    let Some((all, rows_if_wide)) = planning.learn(&key, estimate).await? else { return Ok(None) };
+    let Some(all) = planning.learn(&key, estimate).await? else { return Ok(None) };
     let mut rows = quantiles.rows()?;
     for (number, (brackets, alike)) in all.iter().zip(&by_values).enumerate() {
         let keys = aggregate.schema.fields()[..aggregate.group_expr.len()].iter().enumerate();
@@ -146,9 +137,6 @@ async fn estimated(
         let schema = DFSchema::try_from(Schema::new(Vec::from_iter(keys.chain(ends))))?;
         let brackets = known::plan(&schema, known::decode(brackets, &schema)?)?;
         rows = quantiles.joined(brackets.into(), rows)?;
-    }
-    if let Some(expected_rows) = rows_if_wide {
-        rows = quantiles.narrowed(rows, &Pass::of(expected_rows))?;
     }
     // A window over all groups yields none until it has seen the last, and no filter goes below it.
     let (results, are_finite) = (quantiles.results(rows)?, ScalarUDF::from(AreFinite::new()));
@@ -177,13 +165,13 @@ async fn unrounded_reading(
     Ok(dictionary_bytes(&reader, &file, &reading).await.is_none().then_some(reading))
 }
 
-/// The keys of each group, and the ends of its bracket for each of some `quantiles` of `reading`; and whether
-/// those are too wide for their values to be kept. The scan has so many `rows`, and that is one of so many `readings`.
+/// The keys of each group, and the ends of its bracket for each of some `quantiles` of `reading`. `None` if
+/// those would keep too many values. The scan has so many `rows`, and that is one of so many `readings`.
 async fn brackets(
     (preview, aggregate): (&Preview<'_>, &Aggregate),
     (reading, quantiles): (&str, &[&Quantile]),
     (rows, readings): (f64, f64),
-) -> Result<Option<(RecordBatch, bool)>> {
+) -> Result<Option<RecordBatch>> {
     let states = [State::Count, State::Min, State::Max, State::Total, State::M2];
     let Some(seen) = preview.read(&states.map(|state| state(reading.into()))).await? else {
         return Ok(None);
@@ -202,21 +190,19 @@ async fn brackets(
     }
     let kept = doubts.iter().map(|it| 2.0 * readings * it.iter().sum::<f64>());
     let Some(kept_of_a_group) = kept.clone().reduce(f64::max) else { return Ok(None) };
-    let margin = margin(rows, kept.sum(), kept_of_a_group);
+    let Some(margin) = margin(rows, kept.sum(), kept_of_a_group) else { return Ok(None) };
 
     let keys = seen.cells.columns()[..keys].iter().map(|key| take(key, &firsts, None));
     let mut columns = keys.collect::<Result<Vec<_>, _>>()?;
     for (number, quantile) in quantiles.iter().enumerate() {
         let ends = groups.iter().zip(&doubts).map(|(group, doubts)| {
-            let rows = margin.unwrap_or(WIDEST_MARGIN) * doubts[number];
-            group.bracket(quantile.fraction, rows, &mut effort)
+            group.bracket(quantile.fraction, margin * doubts[number], &mut effort)
         });
         let Some(ends) = ends.collect::<Option<Vec<_>>>() else { return Ok(None) };
         let end = |end: usize| UInt64Array::from_iter_values(ends.iter().map(|it| it[end]));
         columns.extend([0, 1].map(|it| Arc::new(end(it)) as ArrayRef));
     }
-    let brackets = RecordBatch::try_from_iter((0..).map(|it: usize| it.to_string()).zip(columns))?;
-    Ok(Some((brackets, margin.is_none())))
+    Ok(Some(RecordBatch::try_from_iter((0..).map(|it: usize| it.to_string()).zip(columns))?))
 }
 
 /// How many times its doubt each bracket is to reach, if once would keep so many values in all and `of_a_group`, out of

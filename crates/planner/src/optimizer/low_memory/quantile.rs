@@ -20,7 +20,7 @@ use datafusion::logical_expr::{
 
 use super::bracket::{Brackets, end_of};
 use super::confine::confine;
-use super::{LARGE_GROUP_ROWS, call, can_join_on_keys, column, key_name, keys, named_like};
+use super::{call, can_join_on_keys, column, key_name, keys, named_like};
 use crate::optimizer::repeatable::any_node;
 
 const MOST_BRACKETED_GROUPS: u64 = 100_000;
@@ -134,20 +134,10 @@ impl<'a> Quantiles<'a> {
         let mut rows =
             self.joined(pass.brackets((self.rows()?, keys), &self.all)?, self.rows()?)?;
         if narrows_twice {
-            rows = self.narrowed(rows, &pass)?;
+            let confined = Vec::from_iter(self.all.iter().map(Quantile::confined));
+            rows = self.joined(pass.brackets((rows, keys), &confined)?, self.rows()?)?;
         }
         named_like(self.results(rows)?, &self.aggregate.schema)
-    }
-
-    /// Like some `rows` that have been [joined](Quantiles::joined) to brackets, but with the narrower ones that a `pass` finds within those.
-    pub(super) fn narrowed(
-        &self,
-        rows: LogicalPlanBuilder,
-        pass: &Pass,
-    ) -> Result<LogicalPlanBuilder> {
-        let confined = Vec::from_iter(self.all.iter().map(Quantile::confined));
-        let brackets = pass.brackets((rows, self.aggregate.group_expr.len()), &confined)?;
-        self.joined(brackets, self.rows()?)
     }
 
     /// The input, with a column for each key.
@@ -193,11 +183,6 @@ pub(super) struct Pass {
 }
 
 impl Pass {
-    pub(super) fn of(expected_rows: u64) -> Pass {
-        let large_group_rows = LARGE_GROUP_ROWS;
-        Pass { large_group_rows, expected_rows, is_crowded: false, is_coarse: false }
-    }
-
     /// Those of `quantiles` among some `rows`, which have so many `keys`.
     fn brackets(
         &self,

@@ -117,21 +117,3 @@ async fn a_bracket_that_holds_takes_one_pass_and_one_that_misses_takes_another_j
         assert_eq!(stored, Vec::from_iter(right.iter().flat_map(|row| [row.clone(), row.clone()])));
     }
 }
-
-/// Each sensor's `amps` are a wave, so the brackets of so many fractions would keep nearly all of them.
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn estimated_brackets_that_are_too_wide_are_narrowed_by_one_more_pass() {
-    let here = farm().await;
-    let spread = Node::start(&here.store).spreading(Spreading::Always);
-    let fractions = Vec::from_iter((1..40).map(|it| (f64::from(it) / 40.0).to_string())).join(", ");
-    let sql = format!(
-        "SELECT ts::date, percentile_cont(ARRAY[{fractions}]) WITHIN GROUP (ORDER BY amps) FROM readings
-         WHERE ts IS NOT NULL GROUP BY 1 ORDER BY 1"
-    );
-    assert!(is_estimated(&here, &sql).await);
-    let explained = spread.ask(&format!("EXPLAIN {sql}")).await.unwrap().pop().unwrap();
-    assert_eq!(explained.matches("table=readings").count(), 2, "{explained}");
-    let (right, before) = (answer(&here, &sql, true).await.unwrap(), jobs(&here));
-    assert_eq!(spread.ask_as("wide", &sql).await.unwrap(), right);
-    assert_eq!(jobs(&here) - before, 1);
-}
