@@ -59,6 +59,9 @@ These are processor seconds for the 39.6 million rows of `apiary-lab operators`,
 | percentile | 1.5 to 1.8 | 1.2 to 1.4 | One kernel confines a value to its bracket. ClickHouse still wins, with 0.8. |
 | as-of join | 2.6 to 6 | 0.8 to 0.9 | A side of a few named series goes whole to every task. |
 
+Side by side in tasks, the geometric mean went from 1.63 times ClickHouse's to 2.12, in one run of each. The goal of 3 is missed. The percentile went from 0.43 of ClickHouse's to 0.69, and the as-of join from 3.2 times to 7.2.
+The `lag` and the islands gained a little too, with no change to their code, so some of this is noise. [The round's 2.63](the-round-side-by-side.md) is from another run and does not compare.
+
 The windows were not changed. These are the best of three.
 
 | window | one node | in tasks | ratio |
