@@ -29,8 +29,8 @@ const SPARE_RANKS: f64 = 3.0;
 /// A bound that is further from the mean than so many standard deviations is a stray value, and says nothing of the rest.
 const MOST_DEVIATIONS: f64 = 8.0;
 
-/// The doubt is judged this near to the quantile, as a share of the rows on its shorter side. An end of its bracket may be off by a share of the margin.
-const SLACK_OF_THE_MIDDLE: f64 = 4e-4;
+/// The doubt is judged this near to the quantile, as a share of all rows, and nearer outside the quartiles. An end of its bracket may be off by a share of the margin.
+const SLACK_OF_THE_MIDDLE: f64 = 1e-4;
 const SLACK_OF_AN_END: f64 = 0.05;
 
 /// How many more times the shape of a cell may be worked out.
@@ -108,7 +108,7 @@ impl Group {
     /// not a finite number, or takes too much `effort` to find.
     pub(super) fn doubt(&self, fraction: f64, effort: &mut Effort) -> Option<f64> {
         let all = self.rows();
-        let slack = SLACK_OF_THE_MIDDLE * fraction.min(1.0 - fraction) * all;
+        let slack = SLACK_OF_THE_MIDDLE * all * (4.0 * fraction.min(1.0 - fraction)).min(1.0);
         let at = self.place_of(fraction * all, slack, effort)?;
         let value = Some(value_at(at)).filter(|it| it.is_finite())?;
         let (mut skew, mut tails, mut squares, mut worst, mut chance) = (0.0, 0.0, 0.0, 0.0, 0.0);
