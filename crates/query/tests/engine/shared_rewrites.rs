@@ -246,6 +246,22 @@ async fn a_finished_file_or_a_receipt_that_the_store_has_lost_is_made_again() {
 }
 
 #[tokio::test]
+async fn a_finished_file_that_has_rotted_is_made_again() {
+    for (sql, sum) in [(CORRECT, "60 30"), ("ALTER TABLE t DROP at", "60 0")] {
+        let store = store();
+        Node::with_table(&store).await.die_in(sql, 4).await;
+        let rotten = finished_files(&store).pop_first().unwrap();
+        let mut bytes = store.contents(&rotten)[&rotten].to_vec();
+        bytes[20] ^= 1;
+        store.damage(&rotten, Some(bytes.into()));
+        let node = Node::sharing(&store);
+        node.ask_as("id", sql).await.unwrap();
+        assert!(!node.live_files().await.contains(&rotten), "{sql}");
+        assert_eq!(node.ask(SUM).await.unwrap(), [sum]);
+    }
+}
+
+#[tokio::test]
 async fn an_attempt_that_is_turned_down_does_not_delete_the_files_that_another_has_committed() {
     for (sql, sum) in [(CORRECT, "60 30"), ("ALTER TABLE t DROP at", "60 0")] {
         let store = store();

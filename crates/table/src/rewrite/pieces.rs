@@ -16,7 +16,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 
 use super::delete::Fate;
-use super::receipts::{Fingerprint, Receipts};
+use super::receipts::{Fingerprint, Receipt, Receipts};
 use super::{Condition, Deletion, rewriting_bytes};
 use crate::commit::overseer;
 use crate::data_file::Replacing;
@@ -27,8 +27,8 @@ use crate::name::leading_version;
 use crate::recovery::repair::given_up::path_hash;
 use crate::table::Table;
 use crate::{
-    Alteration, Append, ColumnChange, DataFile, Definition, Error, IdempotencyKey, OnMatch, Pin,
-    Result, Snapshot, Tables,
+    Alteration, Append, ColumnChange, Contents, DataFile, Definition, Error, IdempotencyKey,
+    OnMatch, Pin, Result, Snapshot, Tables, Version,
 };
 
 const CONCURRENT_FILES: usize = 16;
@@ -71,8 +71,8 @@ impl Piece {
 pub struct Pieces {
     table: Arc<Table>,
     receipts: Receipts,
-    /// Whether the statement has an id, under which another attempt could use them.
-    has_id: bool,
+    /// The base version from which they are held, if the statement has an id under which another attempt could use them.
+    held_from: Option<Version>,
     /// By the key of the file that each is of.
     gathered: BTreeMap<String, Piece>,
     _pin: Pin,
@@ -99,15 +99,17 @@ impl Tables {
             },
             // Whatever is made for a table fits it for as long as it has the same id.
             fingerprint: digest(&[&fingerprint, snapshot.definition().id.as_bytes()]),
+            attempt: env.random_u64(),
         };
-        if query_id.is_some() {
-            receipts.hold(&table, pinned.next()).await?;
+        let held_from = query_id.map(|_| pinned.next());
+        if let Some(version) = held_from {
+            receipts.hold(&table, version).await?;
         }
         let (_pin, gathered) = (Pin::soon(self.member(), name, pinned), BTreeMap::new());
-        Ok(Pieces { table, receipts, has_id: query_id.is_some(), gathered, _pin })
+        Ok(Pieces { table, receipts, held_from, gathered, _pin })
     }
 
-    /// Makes a piece of each of the files of `snapshot` that have these `keys`, unless it has one, and leaves its receipt.
+    /// Makes a piece of each of the files of `snapshot` that have these `keys`, unless it has a sound one, and leaves its receipt.
     pub async fn make_pieces(
         &self,
         snapshot: &Snapshot,
@@ -129,8 +131,12 @@ impl Tables {
             _ => (CONCURRENT_FILES, None),
         };
         let make = async |file: &Arc<DataFile>| {
-            if receipts.read(&table, &state, file).await?.is_some() {
-                return Ok(());
+            if let Some(receipt) = receipts.read(&table, &state, file).await? {
+                if receipts.has_vouched_for(&receipt) {
+                    return Ok(());
+                } else if deletion.is_sound(&receipt.piece, before).await? {
+                    return receipts.write(&table, file, receipt).await;
+                }
             }
             let piece = match &remaking {
                 Remaking::Rows(condition, set) => {
@@ -145,7 +151,7 @@ impl Tables {
                     Piece::Replaced { copy: copy.add.take(), new_rows: Vec::new() }
                 }
             };
-            receipts.write(&table, file, &piece).await
+            receipts.write(&table, file, Receipt { piece, vouchers: Vec::new() }).await
         };
         let making = Vec::from_iter(files.into_iter().map(&make));
         stream::iter(making).buffer_unordered(at_once).try_collect().await
@@ -153,6 +159,20 @@ impl Tables {
 }
 
 impl Deletion {
+    /// Whether each file of `piece` is there, and has its checksum. Summaries and copies by series can be made again.
+    async fn is_sound(&self, piece: &Piece, definition: &Definition) -> Result<bool> {
+        for add in piece.files() {
+            let file = Arc::new(DataFile::new(&self.swapper.table.ledger.table, add.clone())?);
+            let _memory = self.room_for(&file, definition).await;
+            match Contents::fetch(&self.swapper.bulk, file).await {
+                Ok(Some(_)) => {}
+                Err(error) if !error.is_damage() => return Err(error),
+                _ => return Ok(false),
+            }
+        }
+        Ok(true)
+    }
+
     async fn change_rows(
         &self,
         file: &Arc<DataFile>,
@@ -218,7 +238,7 @@ impl Pieces {
         overseer::expect_to_read(files);
     }
 
-    /// Gathers those that have been made for `files`.
+    /// Gathers those that this attempt's tasks have made or checked for `files`.
     pub async fn gather(&mut self, files: &[Arc<DataFile>]) -> Result<()> {
         let (table, receipts) = (self.table.clone(), self.receipts.clone());
         let state = table.partial_latest().await?;
@@ -228,8 +248,14 @@ impl Pieces {
         let files = files.iter().map(|file| &**file).filter(|file| !self.has(file));
         let mut read =
             stream::iter(Vec::from_iter(files.map(read))).buffer_unordered(CONCURRENT_RECEIPTS);
-        while let Some((file, piece)) = read.try_next().await? {
-            if let Some(piece) = piece {
+        while let Some((file, receipt)) = read.try_next().await? {
+            if let Some(Receipt { piece, .. }) = receipt.filter(|it| receipts.has_vouched_for(it)) {
+                // The hold of the attempt that made it may have lapsed.
+                let oldest = piece.files().filter_map(|it| leading_version(&it.path)).min();
+                if let Some(oldest) = oldest.filter(|it| Some(*it) < self.held_from) {
+                    receipts.hold(table, oldest).await?;
+                    self.held_from = Some(oldest);
+                }
                 overseer::tell(|it| it.note_read(file.size_bytes));
                 self.gathered.insert(file.key.clone(), piece);
             }
@@ -237,23 +263,11 @@ impl Pieces {
         Ok(())
     }
 
-    /// The same for many `files`, of which only other attempts can have made pieces. Fails with [`Error::KeyReused`]
-    /// if one of those has settled the statement, or it has been cancelled.
-    pub async fn gather_from_other_attempts(&mut self, files: &[Arc<DataFile>]) -> Result<()> {
-        if !self.has_id {
-            return Ok(());
-        } else if self.table.has_used(self.receipts.statement).await? {
-            return Err(Error::KeyReused);
-        }
-        let listed = self.receipts.list(&self.table).await?;
-        let made = files.iter().filter(|file| listed.contains(&self.receipts.key(file)));
-        let made = Vec::from_iter(made.cloned());
-        self.gather(&made).await?;
-        let pieces = made.iter().filter_map(|file| self.gathered.get(&file.key));
-        // The hold of the attempt that made them may have lapsed.
-        match pieces.flat_map(Piece::files).filter_map(|it| leading_version(&it.path)).min() {
-            Some(oldest) => self.receipts.hold(&self.table, oldest).await,
-            None => Ok(()),
+    /// Fails with [`Error::KeyReused`] if another attempt has settled the statement, or it has been cancelled.
+    pub async fn check_are_wanted(&self) -> Result<()> {
+        match self.held_from.is_some() && self.table.has_used(self.receipts.statement).await? {
+            true => Err(Error::KeyReused),
+            false => Ok(()),
         }
     }
 
@@ -278,7 +292,8 @@ impl Pieces {
 impl Drop for Pieces {
     /// Receipts that are left here are deleted by the collector.
     fn drop(&mut self) {
-        let (table, receipts, has_id) = (self.table.clone(), self.receipts.clone(), self.has_id);
+        let (table, receipts, has_id) =
+            (self.table.clone(), self.receipts.clone(), self.held_from.is_some());
         let tidy = async move {
             if !has_id || table.has_used(receipts.statement).await? {
                 table.ledger.bucket.delete(&Vec::from_iter(receipts.list(&table).await?)).await?;

@@ -4,6 +4,9 @@
 //! change and the file's path, so any later attempt finds it. Receipts are hints: one that is lost, damaged or out of
 //! date costs the making of its piece again.
 //!
+//! The files of another attempt may have lain in the store for a day, and the only other copy of their rows is about to
+//! be given up. So an attempt takes a piece only once one of its own tasks has made it or read it through.
+//!
 //! Beside them, a statement with an id leaves a *hold*, whose key names a version. The collector keeps the watermark
 //! from passing that until the id has an outcome, or nothing has been added for [`KEPT_FOR`]. A hold is no more needed
 //! for safety than a pin is: the ledger refuses a file that the watermark has passed.
@@ -13,7 +16,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use apiary_bucket::{Listed, checksum};
 use bytes::Bytes;
 use chrono::{DateTime, TimeDelta, Utc};
-use futures::future::try_join_all;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -25,6 +27,8 @@ use crate::{DataFile, IdempotencyKey, Result, TableName, Tables, Version};
 
 /// As long as an id is.
 const KEPT_FOR: TimeDelta = TimeDelta::hours(24);
+/// So many attempts can go on side by side without checking a piece twice.
+const MOST_VOUCHERS: usize = 8;
 const HOLD: &str = "hold.";
 const PLAN: &str = "plan.json";
 
@@ -38,6 +42,15 @@ pub struct Receipts {
     /// The hash of its id, or a random one.
     pub(super) statement: KeyName,
     pub(super) fingerprint: Fingerprint,
+    /// Tells this attempt from the others.
+    pub(super) attempt: u64,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct Receipt {
+    pub(super) piece: Piece,
+    /// The last attempts that have made its files or found them sound.
+    pub(super) vouchers: Vec<u64>,
 }
 
 impl Receipts {
@@ -45,7 +58,7 @@ impl Receipts {
         prefix(&self.table, self.statement)
     }
 
-    pub(super) fn key(&self, file: &DataFile) -> String {
+    fn key(&self, file: &DataFile) -> String {
         self.prefix() + &hex::encode(digest::<16>(&[&self.fingerprint, file.path().as_bytes()]))
     }
 
@@ -57,30 +70,34 @@ impl Receipts {
         Ok(lines.into_iter().map(|line| line.key).collect())
     }
 
-    /// The piece for `file`, if there is one that a version after `state` could add.
+    /// The receipt for `file`, if there is one whose piece a version after `state` could add.
     pub(super) async fn read(
         &self,
         table: &Table,
         state: &State,
         file: &DataFile,
-    ) -> Result<Option<Piece>> {
+    ) -> Result<Option<Receipt>> {
         let (bucket, key) = (&table.ledger.bucket, self.key(file));
         let object = bucket.get(&key).await?;
-        let Some(piece) = object.and_then(|it| decode::<Piece>(&key, &it.bytes)) else {
-            return Ok(None);
-        };
-        if piece.files().any(|it| state.is_below_watermark(&it.path)) {
-            return Ok(None);
-        }
-        // They may have lain there for a day, and the only other copy of their rows is about to be given up.
-        let keys = Vec::from_iter(piece.files().map(|it| self.table.file_key(&it.path)));
-        let are_there = try_join_all(keys.iter().map(|key| bucket.has(key))).await?;
-        Ok(are_there.into_iter().all(|is_there| is_there).then_some(piece))
+        let receipt = object.and_then(|it| decode::<Receipt>(&key, &it.bytes));
+        Ok(receipt.filter(|it| !it.piece.files().any(|it| state.is_below_watermark(&it.path))))
     }
 
-    pub(super) async fn write(&self, table: &Table, file: &DataFile, piece: &Piece) -> Result<()> {
+    pub(super) fn has_vouched_for(&self, receipt: &Receipt) -> bool {
+        receipt.vouchers.contains(&self.attempt)
+    }
+
+    /// Leaves the `receipt` for `file`, in this attempt's name too.
+    pub(super) async fn write(
+        &self,
+        table: &Table,
+        file: &DataFile,
+        mut receipt: Receipt,
+    ) -> Result<()> {
+        receipt.vouchers.truncate(MOST_VOUCHERS - 1);
+        receipt.vouchers.insert(0, self.attempt);
         let key = self.key(file);
-        Ok(table.ledger.bucket.put(&key, checksum::encode(&key, piece)).await?)
+        Ok(table.ledger.bucket.put(&key, checksum::encode(&key, &receipt)).await?)
     }
 
     /// Asks the collector to spare the files whose base version is at least this.

@@ -129,8 +129,7 @@ impl Waves<'_> {
         if nodes.is_empty() {
             self.waiting.clear();
         } else if self.out.len() <= wanted / 2 {
-            self.pieces.gather_from_other_attempts(self.waiting.make_contiguous()).await?;
-            self.waiting.retain(|file| !self.pieces.has(file));
+            self.pieces.check_are_wanted().await?;
             if let What::Rows { must_be_held: true, .. } = self.order.what {
                 self.pieces.check_can_be_held(self.waiting.len())?;
             }
