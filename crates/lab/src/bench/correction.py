@@ -1,6 +1,6 @@
 """Times one large rewrite on sheds with thin uplinks, and light questions beside it.
 
-    python correction.py load BIN STORE
+    python correction.py load BIN STORE [--seconds 9600]
     python correction.py run BIN STORE [--cut 120] [--sql ...]
 
 BIN has `apiary` and `apiary-lab`. `load` leaves a tidy table in STORE, from which each `run` starts.
@@ -18,13 +18,14 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 from typing import Any
 
-SENSORS, SECONDS, SHEDS = 2500, 9600, 4
-# Nodes with more than those that loaded the table would merge its files again.
-MEMORY = "384MiB"
+SENSORS, SHEDS = 2500, 4
+# A table of this length gives each shed as many bytes to upload as one sensor's three weeks do on the farm.
+TRUE_SHARE_SECONDS = 69_600
+MEMORY = "640MiB"
 START = 1_780_012_800
 UPLINK_BYTES_PER_S = 15e6 / 8
 CORRECTION = "UPDATE readings SET a = a + 1 WHERE sensor = 's42'"
-TOTALS = f"SELECT count(*) AS n, count(*) FILTER (WHERE a >= 1) AS corrected FROM readings WHERE ts < to_timestamp({START + SECONDS})"
+TOTALS = "SELECT count(*) AS n, count(*) FILTER (WHERE a >= 1) AS corrected FROM readings WHERE ts < '2026-07-01'"
 LIGHT = [
     "SELECT * FROM readings WHERE sensor = 's{0}' ORDER BY ts DESC LIMIT 1",
     "SELECT date_trunc('hour', ts), avg(b) FROM readings WHERE field = {0} % 40 GROUP BY 1",
@@ -64,13 +65,14 @@ def rows(first: int, seconds: int) -> str:
 
 def load(options: argparse.Namespace) -> None:
     flags = ["--nodes", "3", "--profile", "direct", "--store-dir", options.store, "--", "--memory", MEMORY]
+    flags += ["--cache-size", "0"]
     with cluster(options.binaries, *flags) as (_, [node, *_]):
         ask(
             node,
             """CREATE TABLE readings (ts TIMESTAMP NOT NULL, field INT, sensor VARCHAR, a DOUBLE, b DOUBLE, c DOUBLE,
                 d DOUBLE) WITH (time_column = 'ts', series = 'field,sensor', history = '5 seconds')""",
         )
-        for first in range(0, SECONDS, 240):
+        for first in range(0, options.seconds, 240):
             ask(node, rows(first, 240))
         while (table := call(f"{node}/v1/tables/readings"))["upkeep_pending"]:
             time.sleep(2)
@@ -142,6 +144,7 @@ if __name__ == "__main__":
     parser.add_argument("binaries")
     parser.add_argument("store")
     parser.add_argument("--nodes", type=int, default=24)
+    parser.add_argument("--seconds", type=int, default=TRUE_SHARE_SECONDS, help="of readings to load")
     parser.add_argument("--cut", type=int, default=0, help="for how many seconds the last shed is cut off")
     parser.add_argument("--sql", default=CORRECTION)
     parser.add_argument("--explain", action=argparse.BooleanOptionalAction, default=True)
