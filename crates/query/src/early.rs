@@ -9,7 +9,7 @@ use std::sync::{Arc, OnceLock};
 
 use apiary_exec::error::{Result, Retry};
 use apiary_exec::wire::Held;
-use apiary_planner::catalog::Newest;
+use apiary_planner::catalog::{Newest, mapped};
 use apiary_table::{Snapshot, TableName};
 use apiary_upkeep::packs::Pace;
 use chrono::{DateTime, Utc};
@@ -137,7 +137,9 @@ impl Call for OptimiseEarly {
             let (optimised, schema) = (first.reading(&tables)?, state.schema_for_ref("")?);
             let mut originals = Vec::new();
             for name in tables.keys() {
-                originals.extend(schema.table(name).await?.as_ref().map(Arc::downgrade));
+                originals.extend(
+                    schema.table(name).await?.map(mapped::stored).as_ref().map(Arc::downgrade),
+                );
             }
             drop((first, schema, state));
             // A table that had stayed in some corner of the plan would be read at an old version.

@@ -39,7 +39,11 @@ pub struct BoundColumn {
 fn names_by_number(table: &Definition) -> BTreeMap<u32, String> {
     match table.view() {
         Some(view) => (0..).zip(view.columns.iter().map(|(name, _)| name.clone())).collect(),
-        None => table.numbered_columns().map(|(number, it)| (number, it.name().clone())).collect(),
+        None => table
+            .shown()
+            .numbered_columns()
+            .map(|(number, it)| (number, it.name().clone()))
+            .collect(),
     }
 }
 
@@ -65,7 +69,7 @@ impl ColumnNames {
     pub(crate) fn marks_for(&self, successor: &Definition) -> Marks {
         let marks = self.by_number.iter().map(|(&number, name)| (name, self.mark(number)));
         let marks = BTreeMap::from_iter(marks);
-        let columns = successor.numbered_columns();
+        let columns = successor.shown().numbered_columns();
         columns.filter_map(|(number, it)| Some((number, *marks.get(it.name())?))).collect()
     }
 

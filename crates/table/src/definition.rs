@@ -4,6 +4,7 @@ mod column_changes;
 mod first_columns;
 mod former_names;
 mod lineage;
+mod mapping;
 mod undone;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -22,6 +23,7 @@ pub(crate) use self::first_columns::FirstColumns;
 pub(crate) use self::lineage::Ancestors;
 pub(crate) use self::lineage::Branches;
 pub use self::lineage::Provenance;
+use self::mapping::Mapping;
 use crate::delta::actions::{Format, Metadata};
 use crate::delta::schema;
 use crate::length_of_time::length_of_time;
@@ -57,8 +59,10 @@ pub const KEY_NAME: &str = "apiary-keyName";
 /// Holds [`Definition::companion`] as JSON.
 const COMPANION: &str = "apiary-companion";
 const PRIMARY_KEY: &str = "primary_key";
-const OPTIONS: [&str; 6] =
-    ["time_column", "series", PRIMARY_KEY, "retention", "history", "key_retention"];
+/// The option behind [`TableOptions::column_mapping`].
+pub const COLUMN_MAPPING: &str = "column_mapping";
+const OPTIONS: [&str; 7] =
+    ["time_column", "series", PRIMARY_KEY, "retention", "history", "key_retention", COLUMN_MAPPING];
 /// The last column in the files of a table that has taken lines. It is not in the Delta schema, so no
 /// reader sees it. A point has the nanoseconds that its time column cannot hold, and any other row NULL.
 pub const NANOS_COLUMN: &str = "_apiary_nanos";
@@ -78,6 +82,13 @@ pub struct TableOptions {
     pub retention: Option<Duration>,
     /// How long a version can still be read after the next has been committed, at least.
     pub history: Duration,
+    /// Whether a rename or a drop leaves the files as they are, and so takes a second and not hours. It is off by default
+    /// because Polars and PyArrow then refuse the table (`journal/column-mapping.md`). Turn it on if they are not needed.
+    pub column_mapping: bool,
+}
+
+fn truth(value: &str) -> Option<bool> {
+    value.to_ascii_lowercase().parse().ok()
 }
 
 impl TableOptions {
@@ -89,6 +100,7 @@ impl TableOptions {
             key_retention: DEFAULT_KEY_RETENTION,
             retention: None,
             history: DEFAULT_HISTORY,
+            column_mapping: false,
         };
         for (option, value) in options {
             let invalid = |why: String| Error::InvalidDefinition(format!("{option}: {why}"));
@@ -132,6 +144,10 @@ impl TableOptions {
                 "retention" => {
                     let age = length_of_time(value).filter(|age| !age.is_zero());
                     parsed.retention = Some(age.ok_or_else(|| not_a_length("400 days"))?);
+                }
+                COLUMN_MAPPING => {
+                    let neither = || invalid(format!("{value:?} is neither 'true' nor 'false'"));
+                    parsed.column_mapping = truth(value).ok_or_else(neither)?;
                 }
                 KEY_NAME => {}
                 _ => return Err(no_such_option(option)),
@@ -305,7 +321,8 @@ pub struct Definition {
     /// Tells this table from any that had its name before, or will after, and from itself with other
     /// columns.
     pub id: Uuid,
-    /// The columns. Timestamps are microseconds in UTC.
+    /// The columns as they are stored, which may not be as they are [shown](Definition::shown). Timestamps are
+    /// microseconds in UTC.
     pub schema: SchemaRef,
     /// The options.
     pub options: TableOptions,
@@ -316,6 +333,7 @@ pub struct Definition {
     stored_schema: SchemaRef,
     view: Option<Arc<View>>,
     expiries: Option<Arc<Expiries>>,
+    mapping: Option<Mapping>,
     metadata: Metadata,
 }
 
@@ -462,16 +480,17 @@ impl Definition {
     pub(crate) fn inherit(&mut self, what: Kept, inherited_retention: InheritedRetention) {
         let inherited_retention =
             serde_json::to_string(&inherited_retention).expect("it is plain data");
-        self.metadata.configuration.insert(what.property().to_owned(), inherited_retention);
+        self.set_property(what.property(), inherited_retention);
     }
 
     pub(crate) fn inherited_retention(&self, what: Kept) -> Option<InheritedRetention> {
         serde_json::from_str(self.metadata.configuration.get(what.property())?).ok()
     }
 
-    /// The same table after `alteration`.
+    /// The same table after `alteration`, which goes by the names that are [shown](Definition::shown).
     pub fn altered(&self, alteration: &Alteration) -> Result<Definition> {
         match (self.view(), &alteration.alert_state) {
+            _ if self.mapping.is_some() => return self.shown().altered(alteration),
             _ if let Some(step) = &alteration.expiry => return step.apply_to(self),
             _ if let Some((name, more)) = alteration.ancestors.as_deref() => {
                 return self.with_more_ancestors(name, more);
@@ -669,17 +688,11 @@ impl TryFrom<Metadata> for Definition {
                 "there is no column for the tag {tag:?}"
             )));
         }
-        let stored_schema = match tags {
-            Some(_) => {
-                let nanos = Arc::new(Field::new(NANOS_COLUMN, DataType::Int16, true));
-                Arc::new(Schema::new([&schema.fields()[..], &[nanos]].concat()))
-            }
-            None => schema.clone(),
-        };
+        let stored_schema = with_nanos(&schema, tags.is_some());
         let names = metadata.configuration.get(LINE_NAMES).and_then(|it| LineNames::decode(it));
         let view = metadata.configuration.get(VIEW).map(|view| serde_json::from_str(view));
         let expiries = metadata.configuration.get(EXPIRIES).map(|it| serde_json::from_str(it));
-        Ok(Definition {
+        let shown = Definition {
             expiries: expiries.transpose().map_err(Error::internal)?,
             view: view.transpose().map_err(Error::internal)?,
             id: metadata.id,
@@ -689,9 +702,19 @@ impl TryFrom<Metadata> for Definition {
             tags,
             older_rows: names.and_then(LineNames::older_rows),
             stored_schema,
+            mapping: None,
             metadata,
-        })
+        };
+        shown.into_stored()
     }
+}
+
+fn with_nanos(schema: &SchemaRef, has_tags: bool) -> SchemaRef {
+    if !has_tags {
+        return schema.clone();
+    }
+    let nanos = Arc::new(Field::new(NANOS_COLUMN, DataType::Int16, true));
+    Arc::new(Schema::new([&schema.fields()[..], &[nanos]].concat()))
 }
 
 /// Whether other Delta readers could not open a table that had `c` in the name of a column.

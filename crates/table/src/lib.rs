@@ -51,8 +51,8 @@ pub use data_file::{
     ValueSizes, WholeChecksum, encodings, row_bytes,
 };
 pub use definition::{
-    Alteration, ColumnChange, Definition, KEY_NAME, MOST_COLUMN_NAME_BYTES, MOST_COLUMNS,
-    NANOS_COLUMN, NewKey, Provenance, TableOptions, check_columns, check_definition,
+    Alteration, COLUMN_MAPPING, ColumnChange, Definition, KEY_NAME, MOST_COLUMN_NAME_BYTES,
+    MOST_COLUMNS, NANOS_COLUMN, NewKey, Provenance, TableOptions, check_columns, check_definition,
     is_banned_in_column_name,
 };
 pub use delta::schema::{

@@ -65,14 +65,16 @@ impl OlderTable {
     /// The table as it is in `snapshot`.
     pub fn of(snapshot: &Snapshot, at_ms: i64) -> OlderTable {
         let table = snapshot.definition();
-        let name = table.options.time_column.as_deref().unwrap_or(DEFAULT_TIME_COLUMN);
-        let time = table.schema.fields().iter().position(|it| it.name().eq_ignore_ascii_case(name));
+        let (columns, options) = (table.shown().schema.fields(), &table.shown().options);
+        let name = options.time_column.as_deref().unwrap_or(DEFAULT_TIME_COLUMN);
+        let time = columns.iter().position(|it| it.name().eq_ignore_ascii_case(name));
+        let time = time.map(|place| table.stored_place(place));
         let last_of_files =
             snapshot.files().filter_map(|file| match file.column_stats(&table.schema, time?).max {
                 Some(Bound::Int(last)) => Some(last),
                 _ => Some(i64::MAX),
             });
-        OlderTable { columns: table.schema.fields().len(), last_micros: last_of_files.max(), at_ms }
+        OlderTable { columns: columns.len(), last_micros: last_of_files.max(), at_ms }
     }
 }
 
@@ -80,6 +82,7 @@ impl Definition {
     /// This table, which is filled from the `old` one that it replaces. Lines keep their columns in it, and NULL
     /// still stands for the same bucket and spelling.
     pub(crate) fn with_lines_of(self, old: &Definition) -> Result<Definition> {
+        let old = old.shown();
         let (Some(mut names), Some(tags)) = (old.line_names(), old.tags()) else { return Ok(self) };
         let is_kept = |name: &&String| self.schema.index_of(name).is_ok();
         let columns = old.schema.fields().iter().map(|it| it.name()).enumerate();

@@ -512,7 +512,7 @@ impl Tables {
     }
 
     /// Applies `operation` to the table that has this `first_id`, which is nil if there is none.
-    async fn define(
+    pub(crate) async fn define(
         &self,
         name: &TableName,
         operation: Operation,

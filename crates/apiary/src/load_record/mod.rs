@@ -120,6 +120,7 @@ pub(crate) struct Facts {
 
 impl Facts {
     pub(crate) fn of(table: &Definition) -> Facts {
+        let table = table.shown();
         let (primary_key, series) =
             (table.options.primary_key.clone(), table.options.series.clone());
         Facts { coarse_times: CoarseTimes::of(table), primary_key, series }

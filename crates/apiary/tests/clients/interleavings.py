@@ -221,6 +221,8 @@ class Story:
 
     def create(self, client, name, table):
         assert [client.send(it) for it in table.creation(name)] == [DONE, DONE]
+        if self.seed % 2 and "alter" in self.events:
+            assert client.send(f"ALTER TABLE {name} SET (column_mapping = 'true')") == DONE
 
     def drop(self, client, name):
         assert [client.send(it) for it in (f"DROP VIEW view_{name}", f"DROP TABLE {name}")] == [DONE, DONE]

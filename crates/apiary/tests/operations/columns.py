@@ -7,6 +7,7 @@ import tempfile
 import duckdb
 import pyarrow as pa
 from deltalake import DeltaTable, QueryBuilder
+from deltalake.exceptions import DeltaProtocolError
 from duckdb_extensions import import_extension
 
 folder, packages_with_polars = sys.argv[1:]
@@ -16,10 +17,15 @@ polars = importlib.import_module("polars")
 with tempfile.TemporaryDirectory() as extensions:
     duck = duckdb.connect(config={"extension_directory": extensions, "threads": 2})
     import_extension("delta", con=duck)
-    for rows in (
-        pa.table(QueryBuilder().register("t", DeltaTable(folder)).execute("SELECT * FROM t").read_all()),
-        duck.sql(f"FROM delta_scan('{folder}')").to_arrow_table(),
-        polars.read_delta(folder).to_arrow(),
+    for read in (
+        lambda: pa.table(QueryBuilder().register("t", DeltaTable(folder)).execute("SELECT * FROM t").read_all()),
+        lambda: duck.sql(f"FROM delta_scan('{folder}')").to_arrow_table(),
+        lambda: polars.read_delta(folder).to_arrow(),
     ):
+        try:
+            rows = read()
+        except DeltaProtocolError:
+            print("refused")
+            continue
         totals = (f"{rows[name].type} {sum(rows[name].to_pylist())}" for name in ("field", "wet"))
         print(*rows.column_names, *totals)

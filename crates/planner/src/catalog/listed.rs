@@ -32,23 +32,21 @@ pub struct Listed {
 
 impl Listed {
     pub(super) fn new(snapshot: Snapshot) -> Listed {
-        let columns = snapshot.definition().visible_schema();
+        let table = snapshot.definition().shown();
+        let columns = table.visible_schema();
         let instants =
             columns.fields().iter().filter(|it| matches!(it.data_type(), Timestamp(_, Some(_))));
         let names = instants.map(|it| it.name());
-        let has_time_zone = |name: &&String| match snapshot.definition().view() {
+        let has_time_zone = |name: &&String| match table.view() {
             Some(view) => !view.without_time_zone.contains(name),
-            None => {
-                snapshot.definition().has_time_zone(name)
-                    || snapshot.definition().is_time_of_lines(name)
-            }
+            None => table.has_time_zone(name) || table.is_time_of_lines(name),
         };
         Listed {
             with_time_zone: names.filter(has_time_zone).cloned().collect(),
             name: snapshot.name().clone(),
             columns: Columns(columns),
-            view: snapshot.definition().view().map(|view| view.query.as_str().into()),
-            primary_key: snapshot.definition().options.primary_key.clone(),
+            view: table.view().map(|view| view.query.as_str().into()),
+            primary_key: table.options.primary_key.clone(),
             size_bytes: snapshot.size_bytes(),
             create_statement: create_statement(&snapshot).into(),
         }

@@ -3,6 +3,7 @@
 mod candidates;
 pub mod history;
 mod listed;
+pub mod mapped;
 mod newest;
 mod old_files;
 mod pruning;
@@ -15,8 +16,8 @@ use std::sync::Arc;
 
 use apiary_exec::tree::PlanWalk;
 use apiary_table::{
-    ColumnStats, DataFile, Pin, Snapshot, SnapshotCheck, TableName, Tables, Version,
-    format_length_of_time,
+    COLUMN_MAPPING, ColumnStats, DataFile, Pin, Snapshot, SnapshotCheck, TableName, Tables,
+    Version, format_length_of_time,
 };
 use arrow::array::RecordBatch;
 use arrow::datatypes::{DataType, Field, SchemaRef};
@@ -496,19 +497,19 @@ fn create_statement(snapshot: &Snapshot) -> String {
     if let Some(view) = snapshot.definition().view() {
         return views::create_statement(snapshot, view);
     }
+    let definition = snapshot.definition().shown();
     let quoted = |name: &str| format!("\"{}\"", name.replace('"', "\"\""));
     let column = |field: &Field| {
-        let sql_type = match snapshot.definition().has_time_zone(field.name()) {
+        let sql_type = match definition.has_time_zone(field.name()) {
             true => "TIMESTAMPTZ".into(),
-            false if snapshot.definition().lacks_scale(field.name()) => "NUMERIC".into(),
+            false if definition.lacks_scale(field.name()) => "NUMERIC".into(),
             false => sql_type(field.data_type()),
         };
-        let digits = snapshot.definition().second_digits(field.name());
+        let digits = definition.second_digits(field.name());
         let digits = digits.map(|it| format!("({it})")).unwrap_or_default();
         let constraint = if field.is_nullable() { "" } else { " NOT NULL" };
         format!("{} {sql_type}{digits}{constraint}", quoted(field.name()))
     };
-    let definition = snapshot.definition();
     let mut columns = Vec::from_iter(definition.schema.fields().iter().map(|field| column(field)));
     let options = &definition.options;
     if !options.primary_key.is_empty() {
@@ -521,6 +522,7 @@ fn create_statement(snapshot: &Snapshot) -> String {
         ("retention", options.retention.map(format_length_of_time).unwrap_or_default()),
         ("history", format_length_of_time(options.history)),
         ("key_retention", format_length_of_time(options.key_retention)),
+        (COLUMN_MAPPING, if options.column_mapping { "true".into() } else { String::new() }),
     ];
     let options: Vec<_> = (options.iter().filter(|(_, value)| !value.is_empty()))
         .map(|(name, value)| format!("{name} = '{}'", value.replace('\'', "''")))

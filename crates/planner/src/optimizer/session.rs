@@ -11,16 +11,14 @@ use super::series_order::{
 };
 use super::top_rows::KeepTopRows;
 use super::window_limits::LimitWindows;
-use crate::catalog::PinnedTable;
+use crate::catalog::mapped;
 use crate::summary::variance::merged_m2;
 use crate::summary::whole_variance::merged_whole_m2;
 
 /// Adds them to the [dialect's session](apiary_dialect::session::builder), and tells that how columns were declared.
 pub fn add_rules(mut builder: SessionStateBuilder) -> SessionStateBuilder {
     let config = builder.config().as_mut().expect("the dialect sets it");
-    config.set_extension(Arc::new(Declarations(|table| {
-        Some(Arc::clone(PinnedTable::of_source(table)?.snapshot.definition()))
-    })));
+    config.set_extension(Arc::new(Declarations(mapped::definition_of)));
     // The SQL that a materialized view stands for calls these by name.
     builder.aggregate_functions().get_or_insert_default().extend([merged_m2(), merged_whole_m2()]);
     let rules = &mut builder.optimizer().as_mut().expect("the dialect sets it").rules;

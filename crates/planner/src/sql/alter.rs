@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use apiary_exec::error::{Error, Result};
-use apiary_table::{Alteration, ColumnChange, Definition, NewKey, TableName};
+use apiary_table::{Alteration, COLUMN_MAPPING, ColumnChange, Definition, NewKey, TableName};
 use arrow::datatypes::DataType;
 use datafusion::execution::SessionState;
 use datafusion::sql::planner::IdentNormalizer;
@@ -53,7 +53,7 @@ struct TypeSoFar {
 /// What an `ALTER TABLE` comes to.
 #[derive(Default, serde::Serialize, serde::Deserialize)]
 pub struct TableChanges {
-    /// If there are any, every file is rewritten.
+    /// If there are any, every file is rewritten, unless the table [can map](Definition::can_map) them.
     pub columns: Vec<ColumnChange>,
     pub alteration: Alteration,
 }
@@ -165,6 +165,7 @@ impl AlterTable {
     /// What it changes in the table `now`.
     pub async fn changes(self, now: &Definition, state: SessionState) -> Result<TableChanges> {
         let TableChanges { mut columns, mut alteration } = TableChanges::default();
+        let now = now.shown();
         let types = now.schema.fields().iter().map(|it| {
             let (data_type, lacks_scale) = (it.data_type().clone(), now.lacks_scale(it.name()));
             (it.name().clone(), TypeSoFar { data_type, lacks_scale, has_time_zone: None })
@@ -225,6 +226,12 @@ impl AlterTable {
         for (name, value) in &self.options {
             alteration =
                 alteration.set_option(name, Some(value.as_str()).filter(|it| !it.is_empty()));
+        }
+        if now.is_mapped()
+            && self.options.contains_key(COLUMN_MAPPING)
+            && !now.can_map(&[], &alteration)
+        {
+            columns.push(ColumnChange::Unmap);
         }
         if let Some(if_exists) = self.drops_key {
             if !if_exists && now.options.primary_key.is_empty() {

@@ -16,7 +16,7 @@ use apiary_bucket::Env;
 use apiary_dialect::session;
 use apiary_dialect::time_zone::TimeZone;
 use apiary_exec::runtime::rewrites::{Rewrite, Rewrites};
-use apiary_planner::catalog::PinnedTable;
+use apiary_planner::catalog::{PinnedTable, mapped};
 use apiary_planner::optimizer::Planning;
 use apiary_planner::optimizer::facts::{Facts, Notes};
 use apiary_planner::sql::views_among;
@@ -54,7 +54,7 @@ pub(super) async fn snapshots_in(state: &SessionState, sql: &str) -> Result<Snap
     let mut snapshots = Snapshots::new();
     let public = state.schema_for_ref(TableReference::bare(""))?;
     for name in public.table_names() {
-        if let Some(table) = public.table(&name).await?
+        if let Some(table) = public.table(&name).await?.map(mapped::stored)
             && let Some(PinnedTable { snapshot, .. }) = table.downcast_ref()
             && snapshot.definition().view().is_some()
         {
@@ -68,7 +68,9 @@ pub(super) async fn snapshots_in(state: &SessionState, sql: &str) -> Result<Snap
         }
         let name = reference.table().to_owned();
         // There is none for a table function, such as `generate_series`.
-        if let Some(table) = state.schema_for_ref(reference)?.table(&name).await? {
+        if let Some(table) =
+            state.schema_for_ref(reference)?.table(&name).await?.map(mapped::stored)
+        {
             let Some(PinnedTable { snapshot, .. }) = table.downcast_ref() else {
                 return not_impl_err!("other nodes cannot read {name}");
             };
@@ -119,7 +121,7 @@ impl QuerySpec {
             .ok_or_else(|| internal_datafusion_err!("a staged plan has come without its tables"))?;
         for (name, snapshot) in snapshots {
             let schema = state.schema_for_ref(TableReference::bare(name.as_str()))?;
-            schema.register_table(name.clone(), Arc::new(PinnedTable::new(snapshot.clone())))?;
+            schema.register_table(name.clone(), mapped::provider(name, snapshot.clone())?)?;
         }
         let context = state.task_ctx();
         // Only the steps that are not run again would look at the clock.

@@ -9,7 +9,7 @@ use apiary_exec::error::Result;
 use apiary_exec::wire::{Batch, Columns, Held};
 use apiary_planner::catalog::history::History;
 use apiary_planner::catalog::system::{self, SystemTable};
-use apiary_planner::catalog::{Catalog, Listed, PinnedTable};
+use apiary_planner::catalog::{Catalog, Listed, mapped};
 use apiary_table::{Snapshot, TableName, Version};
 use datafusion::catalog::{MemTable, MemorySchemaProvider, SchemaProvider};
 use datafusion::common::TableReference;
@@ -84,8 +84,8 @@ impl Pinned {
     pub(crate) fn register(&self, state: &SessionState, bucket: &Bucket) -> Result<()> {
         let schema = state.schema_for_ref(TableReference::bare(""))?;
         for (name, snapshot) in &self.named {
-            let table = PinnedTable::new(Snapshot::clone(&*snapshot.get()?));
-            schema.register_table(name.clone(), Arc::new(table))?;
+            let table = mapped::provider(name, Snapshot::clone(&*snapshot.get()?))?;
+            schema.register_table(name.clone(), table)?;
         }
         for group in &self.listed {
             for table in

@@ -67,10 +67,14 @@ impl Engine {
                 "a column cannot be renamed, dropped or given another type inside a transaction; turn on autocommit",
             ));
         }
+        let TableChanges { columns, alteration } = &changes;
+        if table.definition().can_map(columns, alteration) {
+            let change = Box::pin(self.tables.map_columns(&table, columns, alteration, key));
+            return defined(change.await.map(Some));
+        }
         let rewrite = Box::pin(async {
             let (table, pieces) =
                 self.share_column_changes(request, table, &changes, client).await?;
-            let TableChanges { columns, alteration } = &changes;
             let change =
                 self.tables.change_columns(&table, columns, alteration, key, pieces.as_ref());
             defined(change.await.map(Some))

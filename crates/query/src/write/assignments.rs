@@ -82,7 +82,8 @@ impl Assignments {
         let mut columns = rows.columns().to_vec();
         for (at, value) in &self.values {
             let values = value.evaluate(&inputs)?.into_array(rows.num_rows())?;
-            columns[*at] = cast(&values, columns[*at].data_type())?;
+            let column = &mut columns[self.condition.places.place(*at)];
+            *column = cast(&values, column.data_type())?;
         }
         // NOT NULL is checked as the rows are written.
         let names = rows.schema_ref().fields().iter().map(|field| field.name().clone());

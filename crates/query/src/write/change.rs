@@ -52,7 +52,7 @@ pub(crate) struct Recipe {
 
 impl PlannedSet {
     pub(super) fn assigns_key_of(&self, table: &Snapshot) -> bool {
-        self.assigned.iter().any(|it| table.definition().options.primary_key.contains(it))
+        self.assigned.iter().any(|it| table.definition().shown().options.primary_key.contains(it))
     }
 }
 

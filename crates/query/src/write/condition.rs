@@ -17,13 +17,13 @@ use apiary_exec::error::{Error, Result};
 use apiary_exec::scan::one_nan;
 use apiary_exec::tree::Walk;
 use apiary_exec::wire::Held;
-use apiary_planner::catalog::PinnedTable;
+use apiary_planner::catalog::{PinnedTable, mapped};
 use apiary_planner::sql;
-use apiary_table::Snapshot;
+use apiary_table::{Definition, Snapshot};
 use arrow::array::{ArrayRef, AsArray, BooleanArray, RecordBatch, new_null_array};
 use arrow::compute::{and, cast};
 use arrow::datatypes::{DataType, Schema, SchemaRef};
-use datafusion::common::tree_node::{Transformed, TreeNodeRecursion};
+use datafusion::common::tree_node::{self, Transformed, TreeNodeRecursion};
 use datafusion::common::{DFSchemaRef, Result as DataFusionResult, ScalarValue};
 use datafusion::execution::SessionState;
 use datafusion::logical_expr::simplify::SimplifyContext;
@@ -33,6 +33,7 @@ use datafusion::logical_expr::{
 };
 use datafusion::optimizer::simplify_expressions::ExprSimplifier;
 use datafusion::physical_expr::PhysicalExpr;
+use datafusion::physical_expr::expressions::Column;
 use datafusion::physical_expr::utils::collect_columns;
 use datafusion::physical_plan::collect;
 use datafusion::sql::parser::Statement as Tree;
@@ -47,9 +48,44 @@ const MOST_SUBQUERY_ROWS: usize = 100_000;
 pub(crate) struct Where {
     /// The table's columns when the statement was planned, in the types that queries see.
     schema: SchemaRef,
+    pub(super) places: StoredPlaces,
     predicate: Arc<dyn PhysicalExpr>,
     /// What a row must pass besides.
     matches: Option<Matches>,
+}
+
+/// Where stored rows have the columns that a statement sees of the table that it changes.
+pub(super) struct StoredPlaces(Option<Arc<Definition>>);
+
+impl StoredPlaces {
+    /// For the [table of](table_of) `rows`.
+    pub(super) fn of(rows: &LogicalPlan) -> StoredPlaces {
+        let mut beneath = std::iter::successors(table_of(rows), |it| it.inputs().pop());
+        StoredPlaces(beneath.find_map(mapped::shown_by).cloned())
+    }
+
+    pub(super) fn place(&self, seen: usize) -> usize {
+        self.0.as_ref().map_or(seen, |table| table.stored_place(seen))
+    }
+
+    /// The stored name of the column that is seen at this place, and by this `name`.
+    pub(super) fn name<'a>(&'a self, seen: usize, name: &'a str) -> &'a str {
+        self.0.as_ref().map_or(name, |table| table.stored_column(seen).name())
+    }
+
+    /// `predicate`, as a function of stored rows.
+    fn in_stored(&self, predicate: Arc<dyn PhysicalExpr>) -> Option<Arc<dyn PhysicalExpr>> {
+        let Some(table) = &self.0 else { return Some(predicate) };
+        let moved = tree_node::TreeNode::transform_up(predicate, |part| match part.downcast_ref::<Column>() {
+            Some(seen) if seen.index() < table.shown().schema.fields().len() => {
+                let stored = Column::new(self.name(seen.index(), ""), self.place(seen.index()));
+                Ok(Transformed::yes(Arc::new(stored) as Arc<dyn PhysicalExpr>))
+            }
+            Some(_) => datafusion::common::internal_err!("it is no column of the table"),
+            None => Ok(Transformed::no(part)),
+        });
+        moved.ok().map(|it| it.data)
+    }
 }
 
 impl Where {
@@ -85,7 +121,8 @@ impl Where {
             _ => return Err(Error::unsupported("this form of WHERE is not supported here")),
         };
         let predicate = compile(state, predicate, rows.schema()).await?;
-        Ok(Where { schema: rows.schema().inner().clone(), predicate, matches })
+        let places = StoredPlaces::of(&rows);
+        Ok(Where { schema: rows.schema().inner().clone(), places, predicate, matches })
     }
 
     /// Whether the two give the same verdict on every row.
@@ -94,7 +131,9 @@ impl Where {
             (Some(ours), Some(theirs)) => ours.is_same_as(theirs),
             (ours, theirs) => ours.is_none() && theirs.is_none(),
         };
+        let mut columns = 0..self.schema.fields().len();
         self.schema == other.schema
+            && columns.all(|it| self.places.place(it) == other.places.place(it))
             && self.predicate.as_ref() == other.predicate.as_ref()
             && has_same_matches
     }
@@ -115,7 +154,8 @@ impl Where {
     /// Stored rows in the columns and types that the statement was planned for.
     pub(super) fn as_queries_see(&self, rows: &RecordBatch) -> DataFusionResult<RecordBatch> {
         // Columns that have been added since come last, and are left out.
-        let columns = rows.columns().iter().zip(self.schema.fields());
+        let columns = (0..self.schema.fields().len()).map(|it| rows.column(self.places.place(it)));
+        let columns = columns.zip(self.schema.fields());
         let columns = columns.map(|(column, field)| cast(column, field.data_type()).map(one_nan));
         let columns = columns.collect::<std::result::Result<_, _>>()?;
         Ok(RecordBatch::try_new(self.schema.clone(), columns)?)
@@ -133,7 +173,7 @@ impl Where {
     pub(crate) fn candidates(&self, snapshot: &Snapshot) -> Vec<String> {
         let table = PinnedTable::new(snapshot.clone());
         table
-            .files_for(Some(&self.predicate))
+            .files_for(self.places.in_stored(Arc::clone(&self.predicate)).as_ref())
             .in_order()
             .iter()
             .map(|file| file.key.clone())
@@ -196,7 +236,7 @@ fn is_whole_table(plan: &LogicalPlan) -> bool {
     match plan {
         LogicalPlan::SubqueryAlias(alias) => is_whole_table(&alias.input),
         LogicalPlan::TableScan(scan) => scan.filters.is_empty() && scan.fetch.is_none(),
-        _ => false,
+        other => mapped::shown_by(other).is_some(),
     }
 }
 

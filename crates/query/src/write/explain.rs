@@ -52,7 +52,9 @@ impl Engine {
                 if !changes.columns.is_empty() {
                     let (columns, alteration) = (&changes.columns, &changes.alteration);
                     self.tables.check_column_changes(&table, columns, alteration).await?;
-                    files.extend(table.files().cloned());
+                    if !table.definition().can_map(columns, alteration) {
+                        files.extend(table.files().cloned());
+                    }
                 }
             }
             ([(table.name().to_string(), table.version().0)].into(), files, true)

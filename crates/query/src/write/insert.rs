@@ -64,7 +64,8 @@ impl Engine {
             self.run(request, rewrites, earlier, planned, permit, async { Ok(()) }).await?;
         let fit =
             |rows| if is_earlier { in_columns_of(&snapshot, rows, rewrites) } else { Ok(rows) };
-        let stream = stream.map(|rows| returning.note(fit(rows?)?)).boxed();
+        let as_stored = |rows| Ok(snapshot.definition().as_stored(returning.note(rows)?)?);
+        let stream = stream.map(|rows| fit(rows?).and_then(as_stored)).boxed();
         let _workspace = self.fill(&mut append, stream).await?;
         // A job that was joined has read versions of its own.
         let as_read = |(source, is_current): (Snapshot, bool)| {
@@ -145,7 +146,7 @@ impl Engine {
 /// The rows of a job are laid out for the table as an earlier attempt saw it. The columns that have
 /// been added since are NULL. If the others differ, the job is given up for another.
 fn in_columns_of(table: &Snapshot, rows: RecordBatch, rewrites: &Rewrites) -> Result<RecordBatch> {
-    let (ours, theirs) = (table.definition().schema.fields(), rows.schema_ref().fields());
+    let (ours, theirs) = (table.definition().shown().schema.fields(), rows.schema_ref().fields());
     let mut pairs = ours.iter().zip(theirs);
     if theirs.len() > ours.len()
         || pairs.any(|(a, b)| (a.name(), a.data_type()) != (b.name(), b.data_type()))
@@ -165,7 +166,7 @@ fn in_columns_of(table: &Snapshot, rows: RecordBatch, rewrites: &Rewrites) -> Re
 /// Whether one table could hold the rows of the other, by the types of their columns or by most of their names.
 /// A list of sensors must not hand down the idempotency keys of the readings from which it was drawn.
 fn are_alike(one: &Snapshot, other: &Snapshot) -> bool {
-    let (one, other) = (one.definition().schema.fields(), other.definition().schema.fields());
+    let [one, other] = [one, other].map(|it| it.definition().shown().schema.fields());
     let shared = one.iter().filter(|it| other.find(it.name()).is_some()).count();
     2 * shared > one.len().max(other.len())
         || one.iter().map(|it| it.data_type()).eq(other.iter().map(|it| it.data_type()))

@@ -12,7 +12,7 @@ use apiary_exec::error::{Error, ErrorKind, Result};
 use apiary_exec::runtime::{Account, User};
 use apiary_exec::tree::{PlanWalk, Walk};
 use apiary_exec::wire::{Columns, Held};
-use apiary_planner::catalog::{Catalog, sql_type};
+use apiary_planner::catalog::{Catalog, PinnedTable, sql_type};
 use apiary_planner::sql::scope::Scope;
 use apiary_planner::sql::{Needs, Split};
 use apiary_table::{
@@ -172,7 +172,8 @@ fn check_depends_on_rows_alone(plan: &LogicalPlan, grouped_aliases: &[String]) -
             | LogicalPlan::Filter(_)
             | LogicalPlan::SubqueryAlias(_) => {}
             LogicalPlan::TableScan(scan) => {
-                let is_column = |name: &&String| scan.source.schema().index_of(name).is_ok();
+                let table = PinnedTable::of(scan).map(|it| it.snapshot.definition().shown());
+                let is_column = |name: &&String| table.is_some_and(|it| it.schema.index_of(name).is_ok());
                 if let Some(name) = grouped_aliases.iter().find(is_column) {
                     problem = Some(format!(
                         "GROUP BY {name}, which names both a column and an alias; group by its number"

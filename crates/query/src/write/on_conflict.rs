@@ -21,6 +21,7 @@ use datafusion::sql::parser::Statement as Tree;
 use serde::{Deserialize, Serialize};
 
 use super::assignments::{Assigned, compile_all};
+use super::condition::StoredPlaces;
 use super::{explained, target};
 use crate::engine::Engine;
 use crate::request::Request;
@@ -77,7 +78,7 @@ impl ConflictRule {
         if self.update.as_ref().is_some_and(|(_, planned_for)| planned_for.id != table.id) {
             return Err(TableError::Conflicted(name.clone()).into());
         }
-        let key = &table.options.primary_key;
+        let key = &table.shown().options.primary_key;
         let is_key = match &self.target {
             Target::Any => true,
             Target::PrimaryKey => !key.is_empty(),
@@ -169,6 +170,7 @@ impl Resolver for LaterResolver {
 pub(crate) struct ConflictUpdate {
     /// The columns of the stored row and then those of the proposed one, as queries see them.
     inputs: SchemaRef,
+    places: StoredPlaces,
     condition: Arc<dyn PhysicalExpr>,
     /// The position of each column that is assigned, and its new value.
     values: Vec<(usize, Arc<dyn PhysicalExpr>)>,
@@ -184,7 +186,8 @@ impl ConflictUpdate {
         let mut compiled = compile_all(&state, values, rows.schema()).await?;
         let condition = compiled.pop().expect("it has just been added");
         let values = columns.into_iter().zip(compiled).collect();
-        Ok(ConflictUpdate { inputs: Arc::clone(rows.schema().inner()), condition, values })
+        let (inputs, places) = (Arc::clone(rows.schema().inner()), StoredPlaces::of(&rows));
+        Ok(ConflictUpdate { inputs, places, condition, values })
     }
 
     /// The rows that `stored` are to become, and whether the condition holds for each.
@@ -195,7 +198,8 @@ impl ConflictUpdate {
     ) -> Result<(RecordBatch, ArrayRef)> {
         // The table may have gained columns since this was planned, and not only at the end.
         let planned = &self.inputs.fields()[..self.inputs.fields().len() / 2];
-        let places = planned.iter().map(|field| stored.schema_ref().index_of(field.name()));
+        let names = planned.iter().enumerate().map(|(at, it)| self.places.name(at, it.name()));
+        let places = names.map(|name| stored.schema_ref().index_of(name));
         let places = places.collect::<std::result::Result<Vec<_>, _>>()?;
         let pairs = [stored, proposed]
             .into_iter()

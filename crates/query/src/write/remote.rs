@@ -20,7 +20,9 @@ pub(crate) struct PlannedCondition {
 
 impl PlannedCondition {
     pub(super) fn new(condition: Arc<Where>) -> PlannedCondition {
-        PlannedCondition { columns: condition.columns(), condition: Held::shared(condition) }
+        let columns =
+            condition.columns().into_iter().map(|it| condition.places.place(it)).collect();
+        PlannedCondition { columns, condition: Held::shared(condition) }
     }
 
     /// In the node: the files of `snapshot` that may have a matching row.

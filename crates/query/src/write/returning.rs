@@ -22,7 +22,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use super::assignments::{beneath_projections, compile_all};
-use super::condition::{Where, table_of};
+use super::condition::{StoredPlaces, Where, table_of};
 use crate::request::Request;
 use crate::worker::{Call, Context, Permit, Session};
 
@@ -66,7 +66,8 @@ impl Returning {
         let (tables, time_zone) = (std::slice::from_ref(table), request.time_zone.clone());
         let session = Session::of_snapshots(tables, time_zone, permit.client()).await?;
         let changed = self.changed.into_inner().0;
-        Ok(Some(permit.call(ReturnRows { session, query, changed, condition: None }).await?.0))
+        let call = ReturnRows { session, query, changed, are_stored: false, condition: None };
+        Ok(Some(permit.call(call).await?.0))
     }
 
     /// The same for a statement that was planned on `catalog`. What it takes from other tables is looked up by
@@ -81,7 +82,8 @@ impl Returning {
         let Some(query) = self.query else { return Ok(None) };
         let session = Session::with(catalog, request.time_zone.clone(), permit.client()).await?;
         let changed = self.changed.into_inner().0;
-        Ok(Some(permit.call(ReturnRows { session, query, changed, condition }).await?.0))
+        let call = ReturnRows { session, query, changed, are_stored: true, condition };
+        Ok(Some(permit.call(call).await?.0))
     }
 }
 
@@ -105,6 +107,7 @@ struct Returned {
     of_others: BTreeSet<usize>,
     /// The columns of the changed table, and then those.
     inputs: DFSchemaRef,
+    places: StoredPlaces,
 }
 
 impl Returned {
@@ -123,7 +126,7 @@ impl Returned {
             (table.cloned(), Arc::clone(field))
         });
         let inputs = Arc::new(DFSchema::new_with_metadata(inputs.collect(), HashMap::new())?);
-        Ok(Returned { values, of_others, inputs })
+        Ok(Returned { values, of_others, inputs, places: StoredPlaces::of(rows) })
     }
 }
 
@@ -144,6 +147,8 @@ pub(crate) struct ReturnRows {
     session: Session,
     query: Held<Tree>,
     changed: Vec<Batch>,
+    /// Whether those have the table's stored columns, and not the ones that are shown.
+    are_stored: bool,
     condition: Option<Held<Where>>,
 }
 
@@ -154,7 +159,7 @@ impl Call for ReturnRows {
         let state = self.session.open(&cx)?;
         let answer = async move {
             let (plan, meanings) = plan_with_meanings(&state, self.query.take()?).await?;
-            let Returned { values, of_others, inputs } = Returned::of(&plan)?;
+            let Returned { values, of_others, inputs, places } = Returned::of(&plan)?;
             let values = compile_all(&state, values, &inputs).await?;
             let condition = self.condition.map(|it| it.get()).transpose()?;
             let plan =
@@ -167,8 +172,9 @@ impl Call for ReturnRows {
 
             let (mut answer, mut bytes) = (Vec::new(), 0);
             for Batch(rows) in self.changed {
-                let mut seen = rows.columns().to_vec();
-                seen.truncate(inputs.fields().len() - of_others.len());
+                let own = 0..inputs.fields().len() - of_others.len();
+                let own = own.map(|at| if self.are_stored { places.place(at) } else { at });
+                let mut seen = Vec::from_iter(own.map(|at| Arc::clone(rows.column(at))));
                 if let Some(condition) = condition.as_ref().filter(|_| !of_others.is_empty()) {
                     seen.extend(condition.looked_up_for(&condition.as_queries_see(&rows)?)?);
                 } else {

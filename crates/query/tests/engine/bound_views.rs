@@ -61,14 +61,17 @@ async fn check_answers_stay(node: &Node) {
 
 #[tokio::test]
 async fn a_view_sees_its_tables_with_the_columns_that_they_had() {
-    let node = farm().await;
-    for (number, (query, _)) in VIEWS.iter().enumerate() {
-        node.must(&format!("CREATE VIEW v{number} AS {query}")).await;
+    for is_mapped in [false, true] {
+        let node = farm().await;
+        node.must(&format!("ALTER TABLE south SET (column_mapping = '{is_mapped}')")).await;
+        for (number, (query, _)) in VIEWS.iter().enumerate() {
+            node.must(&format!("CREATE VIEW v{number} AS {query}")).await;
+        }
+        check_answers_stay(&node).await;
+        node.must("CREATE OR REPLACE TABLE south AS SELECT 82 AS percent, 22 AS celsius, 3 AS id")
+            .await;
+        assert_eq!(node.must("FROM v5").await, ["1 20 80", "3 22 82"]);
     }
-    check_answers_stay(&node).await;
-    node.must("CREATE OR REPLACE TABLE south AS SELECT 82 AS percent, 22 AS celsius, 3 AS id")
-        .await;
-    assert_eq!(node.must("FROM v5").await, ["1 20 80", "3 22 82"]);
 }
 
 /// The views have no zone, and list only the columns of `south` that they name or give.

@@ -14,6 +14,7 @@ mod differences;
 mod interrupted;
 mod layout;
 mod local_ids;
+mod mapped_columns;
 mod materialized_views;
 mod opening;
 mod ordinary;

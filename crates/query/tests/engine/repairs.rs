@@ -44,6 +44,10 @@ enum Step {
     /// Adds a column that joins the series, as a new tag does.
     AddTag,
     DropColumn,
+    /// Drops the last column, and adds another of its name.
+    ReuseName,
+    /// Turns column mapping on, or off.
+    Map(bool),
     Rename,
     RenameKey,
     Widen,
@@ -88,7 +92,7 @@ async fn run(node: &Node, sql: &str) -> Vec<String> {
 /// The first is the id, and the second the value.
 async fn columns(node: &Node) -> Vec<String> {
     let table = node.tables.snapshot(&name("r")).await.unwrap();
-    table.definition().schema.fields().iter().map(|it| it.name().clone()).collect()
+    table.definition().shown().schema.fields().iter().map(|it| it.name().clone()).collect()
 }
 
 async fn rows(node: &Node, context: &str) -> Rows {
@@ -217,9 +221,11 @@ impl History {
                 AddColumn => format!("ALTER TABLE r ADD COLUMN note{at} VARCHAR"),
                 AddTag => format!(
                     "ALTER TABLE r ADD COLUMN tag{at} VARCHAR, SET (series = '{},tag{at}')",
-                    table.definition().options.series.join(",")
+                    table.definition().shown().options.series.join(",")
                 ),
-                DropColumn if names.len() == 2 => continue,
+                DropColumn | ReuseName if names.len() == 2 => continue,
+                ReuseName => format!("ALTER TABLE r DROP COLUMN {last}, ADD COLUMN {last} VARCHAR"),
+                Map(is_on) => format!("ALTER TABLE r SET (column_mapping = '{is_on}')"),
                 DropColumn => format!("ALTER TABLE r DROP COLUMN {last}"),
                 Rename => format!("ALTER TABLE r RENAME {value} TO v{at}"),
                 RenameKey => format!("ALTER TABLE r RENAME {id} TO id{at}"),
@@ -245,7 +251,9 @@ impl History {
                 expired_before_restores.insert(version().await, before.clone());
             }
             if matches!(step, Replace | Recompute | Restore(_) | DropAndRestore)
-                || matches!(step, Rename | RenameKey | DropColumn) && !before.is_empty()
+                || matches!(step, Rename | RenameKey | DropColumn)
+                    && !before.is_empty()
+                    && !table.definition().options.column_mapping
             {
                 whole_since = version().await;
             }
@@ -801,4 +809,47 @@ async fn whatever_is_lost_around_a_new_tag_each_row_is_there_once_or_reported() 
         let history = History::of(&steps, below(2) == 0).await;
         history.lose_each(|| vec![Way::numbered(env.random_u64())]).await;
     }
+}
+
+fn steps_with_mapping(env: &apiary_bucket::Env, has_view: bool) -> Vec<Step> {
+    let mut choices =
+        vec![Insert, Insert, Insert, Compact, CompactSome, Delete, Update, Upsert, Mixture];
+    choices
+        .extend([Rename, Rename, RenameKey, DropColumn, ReuseName, ReuseName, AddColumn, AddTag]);
+    choices.extend([Widen, Map(false), Restore(1), Restore(3)]);
+    choices.extend(if has_view { [Expire, Expire] } else { [Replace, DropAndRestore] });
+    let mut pick = |among: &[Step]| among[env.random_u64() as usize % among.len()];
+    let first = [Insert, Map(true), pick(&[Rename, ReuseName]), Insert];
+    first.into_iter().chain([&choices[..]; 5].map(&mut pick)).chain([Insert]).collect()
+}
+
+#[tokio::test]
+async fn whatever_is_lost_around_mapped_columns_each_row_is_there_once_or_reported() {
+    for seed in seeds() {
+        let env = apiary_bucket::Env::simulated(seed);
+        let steps = steps_with_mapping(&env, seed % 4 == 3);
+        println!("seed {seed}: {steps:?}");
+        let history = History::of(&steps, seed % 2 == 0).await;
+        history.lose_each(|| vec![Way::numbered(env.random_u64())]).await;
+    }
+}
+
+#[tokio::test]
+async fn a_lost_drop_of_a_mapped_column_leaves_every_row_readable_and_its_namesake_apart() {
+    let store = store();
+    let statements = [
+        "CREATE TABLE r (id INT, v INT NOT NULL) WITH (column_mapping = 'true')",
+        "INSERT INTO r VALUES (1, 10)",
+        "ALTER TABLE r DROP v, ADD v INT",
+        "INSERT INTO r VALUES (2, 20)",
+        "INSERT INTO r VALUES (3, 30)",
+    ];
+    run_and_leave(&store, &statements).await;
+    let files = store.contents("tables/r/data/");
+    store.contents("hints/").keys().for_each(|key| store.damage(key, None));
+    repair_without(&store, &[version_key(2)], false).await;
+    assert!(store.contents("tables/r/data/") == files);
+    let node = Node::start(&store);
+    node.compact_all_of(&name("r")).await;
+    assert_eq!(run(&node, "FROM r ORDER BY id").await, ["1 10 NULL", "2 NULL 20", "3 NULL 30"]);
 }

@@ -260,9 +260,10 @@ impl Append {
         let stored = self.definition.stored_schema();
         let is_stored = batch.num_columns() == stored.fields().len();
         let schema = if is_stored { stored } else { &self.definition.schema };
-        let batch = RecordBatch::try_new(schema.clone(), batch.columns().to_vec());
-        let batch = batch.and_then(|batch| conform(&batch, stored));
-        let batch = batch.map_err(|error| Error::InvalidRows(error.to_string()))?;
+        let checked = RecordBatch::try_new(schema.clone(), batch.columns().to_vec());
+        let batch = checked.and_then(|batch| conform(&batch, stored)).map_err(|error| {
+            self.definition.flaw_as_shown(&batch).unwrap_or(Error::InvalidRows(error.to_string()))
+        })?;
         check_row_sizes(&batch)?;
         self.rows += batch.num_rows() as u64;
         Ok(batch)

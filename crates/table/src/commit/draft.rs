@@ -568,12 +568,17 @@ impl<'a> Draft<'a> {
     pub(crate) fn finish(self) -> (Entry, Vec<RecordBatch>) {
         let Draft { state, stamp, mut changes, .. } = self;
         let (version, at_ms) = (state.next, stamp.at_ms);
-        if version == Version(0) {
-            // A fence can be the first thing in a ledger, and Delta wants a schema even then.
-            if changes.is_empty() {
-                changes.push(Change::Define(None));
-            }
-            changes.insert(0, Change::Begin);
+        // A fence can be the first thing in a ledger, and Delta wants a schema even then.
+        if version == Version(0) && changes.is_empty() {
+            changes.push(Change::Define(None));
+        }
+        let defined = changes.iter().rev().find_map(|change| match change {
+            Change::Define(table) => Some(table),
+            _ => None,
+        });
+        let protocol = Change::protocol_for(defined.unwrap_or(&state.definition));
+        if version == Version(0) || protocol != Change::protocol_for(&state.definition) {
+            changes.insert(0, protocol);
         }
         if state.format < FORMAT {
             // Format 1 stored the definition without the properties that other engines go by.

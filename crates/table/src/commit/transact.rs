@@ -75,8 +75,8 @@ impl Transact {
         }
     }
 
-    /// The last step of an [expiry](crate::materialized).
-    pub(crate) fn expiring(
+    /// The last step of an [expiry](crate::materialized), or with nothing to `remove` a new mapping of the columns.
+    pub(crate) fn redefining(
         before: Arc<Definition>,
         after: Arc<Definition>,
         remove: BTreeSet<String>,

@@ -1,6 +1,7 @@
 //! Renaming a column, dropping it or giving it another type: what becomes of the definition, and of the rows.
 //!
-//! [`Tables::change_columns`](crate::Tables::change_columns) rewrites the files.
+//! [`Tables::change_columns`](crate::Tables::change_columns) rewrites the files, unless the columns can be
+//! [mapped](super::mapping).
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -16,7 +17,7 @@ use crate::delta::actions::Metadata;
 use crate::delta::schema;
 use crate::{Error, Result, digits};
 
-/// A change that the table's files do not fit.
+/// A change that the table's files do not fit as they are.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub enum ColumnChange {
     /// Gives the first column the second name.
@@ -25,6 +26,8 @@ pub enum ColumnChange {
     Drop(String),
     /// Gives a column the type that it has in this Delta schema. It fails if that would change a value.
     SetType(String, String),
+    /// Has the files hold just the columns that are [shown](Definition::shown), under those names.
+    Unmap,
 }
 
 impl ColumnChange {
@@ -33,21 +36,16 @@ impl ColumnChange {
         let alone = schema::to_delta(&Schema::new(vec![column.clone()]))?;
         Ok(ColumnChange::SetType(column.name().clone(), alone))
     }
-
-    fn column(&self) -> &String {
-        let (Self::Rename(name, _) | Self::Drop(name) | Self::SetType(name, _)) = self;
-        name
-    }
 }
 
 impl Definition {
-    /// The same table after `changes`, under a new `id`.
+    /// The same table after `changes`, under a new `id`, for files that have just the columns which it shows.
     pub(crate) fn with_columns_changed(
         &self,
         changes: &[ColumnChange],
         id: Uuid,
     ) -> Result<Definition> {
-        let (mut table, mut lineage) = (self.clone(), self.next_lineage());
+        let (mut table, mut lineage) = (self.unmapped()?, self.next_lineage());
         for change in changes {
             if let ColumnChange::Rename(name, _) = change {
                 table = table.remembering(name)?;
@@ -65,7 +63,11 @@ impl Definition {
     }
 
     fn metadata_after(&self, change: &ColumnChange) -> Result<Metadata> {
-        let (name, invalid) = (change.column(), Error::InvalidDefinition);
+        use ColumnChange::{Drop, Rename, SetType};
+        let (Rename(name, _) | Drop(name) | SetType(name, _)) = change else {
+            return Ok(self.metadata());
+        };
+        let invalid = Error::InvalidDefinition;
         let place = self.schema.index_of(name);
         let place = place.map_err(|_| invalid(format!("there is no column {name:?}")))?;
         let mut fields = schema::from_delta(&self.metadata.schema_string)?.fields().to_vec();
@@ -88,6 +90,7 @@ impl Definition {
                      TIMESTAMP; for any other change add a column, fill it with UPDATE, and drop this one"
                 )));
             }
+            ColumnChange::Unmap => Some(name),
             ColumnChange::Drop(_) => {
                 // Format 1 recorded its tags only as the series.
                 let is_tag = self.has_inferred_series()

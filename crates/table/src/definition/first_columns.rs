@@ -53,11 +53,11 @@ impl Definition {
         let first = old.first_predecessor();
         let first = first.unwrap_or_else(|| (ColumnNames::of(old), old.first_columns()));
         let json = serde_json::to_string(&first).expect("it is plain data");
-        self.metadata.configuration.insert(FIRST_PREDECESSOR.to_owned(), json);
+        self.set_property(FIRST_PREDECESSOR, json);
         if self.view().is_none() {
             let marks = ColumnNames::of(old).marks_for(&self);
             let json = serde_json::to_string(&marks).expect("it is plain data");
-            self.metadata.configuration.insert(INHERITED_MARKS.to_owned(), json);
+            self.set_property(INHERITED_MARKS, json);
         }
         self
     }

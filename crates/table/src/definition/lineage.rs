@@ -126,7 +126,10 @@ impl Definition {
     }
 
     pub(crate) fn numbered_columns(&self) -> impl Iterator<Item = (u32, &FieldRef)> {
-        let dropped = self.lineage().dropped_columns;
+        let mut dropped = self.lineage().dropped_columns;
+        for still_stored in self.mapping.iter().flat_map(|it| &it.numbers) {
+            dropped.remove(still_stored);
+        }
         (0..).filter(move |number| !dropped.contains(number)).zip(self.schema.fields())
     }
 
@@ -134,11 +137,12 @@ impl Definition {
     pub fn places_of(&self, later: &Definition) -> Vec<Option<usize>> {
         let is_same_table = self.first_id() == later.first_id();
         let numbers = Vec::from_iter(self.numbered_columns().map(|it| it.0));
-        let place = |(number, column): (u32, &FieldRef)| {
+        let place = |(at, (number, _)): (usize, (u32, &FieldRef))| {
             let same = numbers.binary_search(&number).ok().filter(|_| is_same_table);
-            same.or_else(|| self.schema.index_of(column.name()).ok())
+            let namesake = || self.shown().schema.index_of(later.shown_name(at)?).ok();
+            same.or_else(|| Some(self.stored_place(namesake()?)))
         };
-        later.numbered_columns().map(place).collect()
+        later.numbered_columns().enumerate().map(place).collect()
     }
 
     pub(crate) fn branches(&self) -> Branches {
@@ -146,7 +150,7 @@ impl Definition {
     }
 
     pub(crate) fn next_column_number(&self) -> u32 {
-        (self.schema.fields().len() + self.lineage().dropped_columns.len()) as u32
+        (self.shown().schema.fields().len() + self.lineage().dropped_columns.len()) as u32
     }
 
     /// The tables whose idempotency keys it has inherited with their rows, by first id, and up to which version.

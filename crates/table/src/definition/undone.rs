@@ -32,7 +32,7 @@ impl Definition {
     /// The same table, which remembers the files that `old` has loaded.
     pub(crate) fn with_loads_of(mut self, old: &Definition) -> Definition {
         if self.loads_id() != old.loads_id() {
-            self.metadata.configuration.insert(LOADS_OF.to_owned(), old.loads_id().to_string());
+            self.set_property(LOADS_OF, old.loads_id().to_string());
         }
         self.with_undone(&old.undone())
     }
@@ -41,7 +41,7 @@ impl Definition {
         if !undone.is_empty() {
             let kept = &undone[undone.len().saturating_sub(MOST_PAIRS)..];
             let json = serde_json::to_string(kept).expect("it is plain data");
-            self.metadata.configuration.insert(UNDONE.to_owned(), json);
+            self.set_property(UNDONE, json);
         }
         self
     }

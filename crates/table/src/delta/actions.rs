@@ -38,6 +38,13 @@ impl Protocol {
             vec!["domainMetadata".into(), "invariants".into(), APIARY_FEATURE.into()];
         Protocol { min_reader_version: 1, min_writer_version: 7, writer_features }
     }
+
+    /// The oldest that has column mapping.
+    pub(crate) fn with_column_mapping() -> Protocol {
+        let mut protocol = Protocol { min_reader_version: 2, ..Protocol::ours() };
+        protocol.writer_features.push("columnMapping".into());
+        protocol
+    }
 }
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use arrow::datatypes::{DataType, Field, Schema, TimeUnit};
 use serde::{Deserialize, Serialize};
+use serde_json::Value;
 
 use crate::{Error, Result};
 
@@ -66,16 +67,26 @@ pub(crate) fn has_time_zone(column: &Field) -> bool {
 
 #[derive(Serialize, Deserialize)]
 #[serde(tag = "type", rename = "struct")]
-struct Struct {
-    fields: Vec<Column>,
+struct Struct<Mark = String> {
+    fields: Vec<Column<Mark>>,
 }
 
 #[derive(Serialize, Deserialize)]
-struct Column {
+struct Column<Mark = String> {
     name: String,
     r#type: String,
     nullable: bool,
-    metadata: BTreeMap<String, String>,
+    metadata: BTreeMap<String, Mark>,
+}
+
+/// `schema_string` after a `change` to the metadata of each of its columns in turn. `None` if it is no schema.
+pub(super) fn with_metadata(
+    schema_string: &str,
+    change: impl FnMut(&mut BTreeMap<String, Value>),
+) -> Option<String> {
+    let mut parsed: Struct<Value> = serde_json::from_str(schema_string).ok()?;
+    parsed.fields.iter_mut().map(|it| &mut it.metadata).for_each(change);
+    serde_json::to_string(&parsed).ok()
 }
 
 /// Describes `schema` to Delta. Arrow's many kinds of string and timestamp each become one, so
@@ -95,7 +106,8 @@ pub(crate) fn to_delta(schema: &Schema) -> Result<String> {
             .collect();
         Ok(Column { name, r#type, nullable: field.is_nullable(), metadata })
     };
-    let fields = schema.fields().iter().map(|field| column(field)).collect::<Result<_>>()?;
+    let fields: Vec<Column> =
+        schema.fields().iter().map(|field| column(field)).collect::<Result<_>>()?;
     serde_json::to_string(&Struct { fields }).map_err(Error::internal)
 }
 
@@ -111,7 +123,7 @@ pub(crate) fn from_delta(schema_string: &str) -> Result<Schema> {
     Ok(Schema::new(parsed.fields.into_iter().map(field).collect::<Result<Vec<_>>>()?))
 }
 
-fn type_name(data_type: &DataType) -> Option<String> {
+pub(crate) fn type_name(data_type: &DataType) -> Option<String> {
     let name = match data_type {
         DataType::Boolean => "boolean",
         DataType::Int8 => "byte",
@@ -132,7 +144,7 @@ fn type_name(data_type: &DataType) -> Option<String> {
     Some(name.to_owned())
 }
 
-fn data_type(name: &str) -> Option<DataType> {
+pub(crate) fn data_type(name: &str) -> Option<DataType> {
     Some(match name {
         "boolean" => DataType::Boolean,
         "byte" => DataType::Int8,

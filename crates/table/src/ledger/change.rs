@@ -32,8 +32,10 @@ const KEY_RETENTION: &str = "apiary.key-retention-when-dropped";
 /// are only hints.
 #[derive(Debug, Clone, PartialEq)]
 pub(crate) enum Change {
-    /// The ledger begins.
-    Begin,
+    /// The ledger begins, or other readers have to know of column mapping from now on, or no longer.
+    SetProtocol {
+        is_mapped: bool,
+    },
     /// This version and all later ones have this [format](FORMAT). An older node stops at it, since
     /// it refuses a change that it does not know, and so can never write a later version.
     RaiseFormat(u64),
@@ -75,6 +77,13 @@ pub(crate) enum Change {
     SetPart(JointId, Option<Arc<Part>>),
 }
 
+impl Change {
+    /// The protocol that a reader of this `table` needs.
+    pub(crate) fn protocol_for(table: &Option<Arc<Definition>>) -> Change {
+        Change::SetProtocol { is_mapped: table.as_ref().is_some_and(|it| it.is_mapped()) }
+    }
+}
+
 impl From<&Change> for Action {
     fn from(change: &Change) -> Action {
         let txn =
@@ -83,12 +92,15 @@ impl From<&Change> for Action {
             Action::DomainMetadata(Domain { domain, configuration, removed })
         };
         match change {
-            Change::Begin => Action::Protocol(Protocol::ours()),
+            Change::SetProtocol { is_mapped: false } => Action::Protocol(Protocol::ours()),
+            Change::SetProtocol { is_mapped: true } => {
+                Action::Protocol(Protocol::with_column_mapping())
+            }
             Change::RaiseFormat(format) => {
                 domain(LEDGER_FORMAT.to_owned(), format.to_string(), false)
             }
             Change::Define(Some(definition)) => {
-                Action::MetaData(definition.metadata().with_delta_properties())
+                Action::MetaData(definition.for_delta().with_delta_properties())
             }
             Change::Define(None) => Action::MetaData(Definition::absent().with_delta_properties()),
             Change::AddFile(add) => Action::Add(add.clone()),
@@ -144,7 +156,12 @@ impl TryFrom<Action> for Change {
         let unknown =
             |what: &str| Error::Internal(format!("this Apiary does not understand {what}"));
         match action {
-            Action::Protocol(protocol) if protocol == Protocol::ours() => Ok(Change::Begin),
+            Action::Protocol(protocol) if protocol == Protocol::ours() => {
+                Ok(Change::SetProtocol { is_mapped: false })
+            }
+            Action::Protocol(protocol) if protocol == Protocol::with_column_mapping() => {
+                Ok(Change::SetProtocol { is_mapped: true })
+            }
             Action::Protocol(protocol) => Err(unknown(&format!("{protocol:?}"))),
             Action::MetaData(metadata) => {
                 Definition::from_metadata(&metadata.without_delta_properties()).map(Change::Define)

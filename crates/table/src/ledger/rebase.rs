@@ -76,7 +76,10 @@ impl Ledger {
             operation_name: OperationName::Housekeeping,
             commit_results: Vec::new(),
             kept: None,
-            changes: vec![Change::Begin, Change::Define(state.definition.clone())],
+            changes: vec![
+                Change::protocol_for(&state.definition),
+                Change::Define(state.definition.clone()),
+            ],
         };
         self.claim_through(&self.bucket, &Arc::new(entry)).await?;
 

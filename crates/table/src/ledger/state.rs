@@ -214,7 +214,7 @@ impl State {
         let require =
             |holds: bool, rule: &str| holds.then_some(()).ok_or_else(|| Error::internal(rule));
         match change {
-            Change::Begin => {}
+            Change::SetProtocol { .. } => {}
             Change::RaiseFormat(format) => self.format = format,
             Change::Define(definition) => {
                 self.given_up.take_if(|_| definition.is_none());
@@ -288,7 +288,7 @@ impl State {
         let key_retention =
             Some(self.key_retention_when_dropped).filter(|&age| age != DEFAULT_KEY_RETENTION);
         [
-            Change::Begin,
+            Change::protocol_for(&self.definition),
             Change::Define(self.definition.clone()),
             Change::SetKeyRuns(self.key_runs.clone()),
             Change::RaiseWatermark(self.watermark),

@@ -139,7 +139,7 @@ impl Tables {
         after.views.extend(views.iter().map(origin));
         let after = Arc::new(before.with_expiries(&after)?);
         let remove = expired.iter().map(|file| file.path().to_owned()).collect();
-        let operation = Operation::Transact(Transact::expiring(before, after, remove));
+        let operation = Operation::Transact(Transact::redefining(before, after, remove));
         let open = self.table(table.name());
         let decision = open.writer().await?.submit(Request::new(None, operation)).await?;
         let ack = open.acknowledge(table.definition().first_id(), &decision, rows.rows()).await;

@@ -112,7 +112,7 @@ pub(crate) enum Step {
 }
 
 impl Materialized {
-    /// For a view that reads the `columns` of `table`.
+    /// For a view that reads the stored `columns` of `table`.
     pub fn new(
         table: &Snapshot,
         columns: &[String],
@@ -249,7 +249,7 @@ impl Snapshot {
     }
 
     fn has_its_columns_in(&self, table: &Definition) -> bool {
-        let types = BTreeMap::from_iter(declared_types(table).map(|it| (it.0, it.2)));
+        let types = BTreeMap::from_iter(declared_types(table.shown()).map(|it| (it.0, it.2)));
         let bound = self.definition().view().into_iter().flat_map(|it| it.column_names.values());
         let present = ColumnNames::of(table);
         let kept = BTreeSet::from_iter(bound.flat_map(|it| it.kept_by(&present)));

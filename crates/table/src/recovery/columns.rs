@@ -17,7 +17,7 @@ use super::repair::given_up::path_hash;
 use crate::data_file::{FileBuilder, conform};
 use crate::definition::Conversion;
 use crate::ledger::Ledger;
-use crate::{Alteration, Contents, DataFile, Definition, Error, NANOS_COLUMN, Result};
+use crate::{Contents, DataFile, Definition, Error, NANOS_COLUMN, Result};
 
 /// The definitions that a table has had, as far as they differ in more than added columns.
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
@@ -38,7 +38,7 @@ impl Columns {
     /// Puts `definition` in force.
     pub(crate) fn learn(&mut self, definition: &Option<Arc<Definition>>) {
         let Some(definition) = definition else { return };
-        self.definitions.pop_if(|last| last.id == definition.id);
+        self.definitions.pop_if(|last| last.id == definition.id || definition.keeps_files_of(last));
         self.current = self.definitions.len();
         self.definitions.push(definition.clone());
     }
@@ -111,7 +111,7 @@ impl Columns {
         ledger: &Ledger,
     ) -> Option<Contents> {
         let (before, more) = self.written_for(&file, table)?;
-        if before.id == table.id && more.is_empty() {
+        if (before.id == table.id || table.keeps_files_of(before)) && more.is_empty() {
             return Some(file);
         }
         convert(file, Conversion::new(before.clone(), table.clone()), &more, ledger).ok()
@@ -161,9 +161,7 @@ pub(crate) fn columns_beyond<'a>(stored: &'a Schema, table: &Arc<Definition>) ->
 /// Gives `table` those of `columns` whose names it does not have.
 pub(crate) fn add_columns(table: &mut Arc<Definition>, columns: &[FieldRef]) {
     for column in columns {
-        if let Ok(wider) =
-            Alteration::default().add_column(column).and_then(|it| table.altered(&it))
-        {
+        if let Ok(wider) = table.with_stored_column(column) {
             *table = Arc::new(wider);
         }
     }

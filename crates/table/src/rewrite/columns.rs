@@ -1,7 +1,7 @@
 //! Renaming, dropping and widening columns, by rewriting every file while writes go on.
 //!
 //! Delta Lake can do these without a rewrite, but only with features that Polars and delta-rs refuse to read
-//! (`journal/changing-columns.md`). After a rewrite the table is like any other, and so nothing that reads files,
+//! (`journal/changing-columns.md`). So only a table that has asked for it is [mapped](Tables::map_columns). After a rewrite the table is like any other, and so nothing that reads files,
 //! statistics, summaries or keys has to know of earlier columns.
 //!
 //! The node that was asked converts each file, or has the swarm make [pieces](super::pieces), and
@@ -10,7 +10,7 @@
 //! newer ones, so the [committer](crate::commit) converts the last few itself. If they are too many for it, this
 //! node goes round again for those that it has not done.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -45,6 +45,37 @@ impl Tables {
         let (before, env) = (snapshot.definition(), self.member().bucket().env());
         let after = before.changed(changes, alteration, new_id(env))?;
         self.check_materialized_views(snapshot.name(), before, Some(&after)).await
+    }
+
+    /// Makes changes that the table of `snapshot` [can map](Definition::can_map), in one version that touches no file.
+    pub async fn map_columns(
+        &self,
+        snapshot: &Snapshot,
+        changes: &[ColumnChange],
+        alteration: &Alteration,
+        key: Option<IdempotencyKey>,
+    ) -> Result<Version> {
+        let (name, first, env) =
+            (snapshot.name(), snapshot.definition(), self.member().bucket().env());
+        let mut before = first.clone();
+        for _ in 0..MOST_ROUNDS {
+            // The new id turns down every write that was decoded by the old names.
+            let after = Arc::new(before.remapped(changes, alteration, new_id(env))?);
+            self.check_materialized_views(name, &before, Some(&after)).await?;
+            let change = Operation::Transact(Transact::redefining(before, after, BTreeSet::new()));
+            match self.define(name, change, first.first_id(), key).await {
+                Err(Error::Conflicted(_)) => {}
+                outcome => return outcome,
+            }
+            let latest = self.snapshot_for_definition(name).await?;
+            before = latest.definition().clone();
+            if before.id != first.id {
+                return Err(latest.state().why_not(first.first_id()));
+            } else if !before.can_map(changes, alteration) {
+                break;
+            }
+        }
+        Err(Error::Conflicted(name.clone()))
     }
 
     /// Makes `changes`, and then `alteration`, to the table of which `snapshot` is a version, all in one version.

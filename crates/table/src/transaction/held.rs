@@ -156,7 +156,7 @@ impl Held {
             _ if latest.table_id() == self.found => {}
             (Some(theirs), Some(ours)) if self.found.is_nil() => {
                 let is_alike = (&theirs.schema, &theirs.options) == (&ours.schema, &ours.options);
-                if !(self.may_adopt && is_alike) {
+                if !(self.may_adopt && is_alike) || theirs.is_mapped() {
                     return Err(Error::AlreadyExists(name.clone()));
                 }
                 (self.found, self.first_id) = (theirs.id, theirs.first_id());

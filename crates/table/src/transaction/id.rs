@@ -158,7 +158,7 @@ impl Transaction {
         let earlier =
             self.earlier().await?.and_then(|it| it.transcript.columns.get(&place).cloned());
         let of = |view: &Snapshot| {
-            view.definition().schema.fields().iter().map(|it| it.name().clone()).collect()
+            view.definition().shown().schema.fields().iter().map(|it| it.name().clone()).collect()
         };
         let names = match (earlier, view) {
             (Some(names), _) => names,
@@ -320,7 +320,7 @@ impl Tables {
         let Some((lead, key, transcript)) = self.first_attempt(id).await? else { return Ok(None) };
         let then = self.transaction();
         let columns = |state: &State| {
-            let table = state.definition.as_ref()?;
+            let table = state.definition.as_ref()?.shown();
             let zones = table.schema.fields().iter().map(|it| table.has_time_zone(it.name()));
             Some((table.schema.clone(), Vec::from_iter(zones)))
         };

@@ -225,7 +225,7 @@ impl Transaction {
         self.follow_columns().await?;
         let view = self.view_of_columns(like).await?;
         view.definition().require(TableKind::Table, like)?;
-        self.create(name, &view.definition().schema, &BTreeMap::new(), false).await?;
+        self.create(name, &view.definition().shown().schema, &BTreeMap::new(), false).await?;
         self.keep(Held { is_temporary: true, ..Arc::unwrap_or_clone(self.written_to(name)?) })
     }
 

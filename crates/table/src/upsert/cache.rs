@@ -135,7 +135,13 @@ mod tests {
     #[test]
     fn the_cache_stays_within_its_part_of_the_node_and_keeps_what_is_in_use() {
         let cache = RangeCache::new(&Memory::new(16 << 20));
-        let key = RowKey { series: Vec::new(), time: None, is_primary: true, older: None };
+        let key = RowKey {
+            series: Vec::new(),
+            time: None,
+            is_primary: true,
+            older: None,
+            labels: Default::default(),
+        };
         let ranges = Arc::new(KeyRanges::of(&Vec::from_iter((0..1_000).map(|it| (it << 32, 0)))));
         for file in 0..1_000 {
             cache.insert(&file.to_string(), &key, ranges.clone());
@@ -148,7 +154,13 @@ mod tests {
     #[test]
     fn small_entries_that_nobody_uses_do_not_pile_up_though_there_is_room() {
         let cache = RangeCache::new(&Memory::new(1 << 30));
-        let key = RowKey { series: Vec::new(), time: None, is_primary: true, older: None };
+        let key = RowKey {
+            series: Vec::new(),
+            time: None,
+            is_primary: true,
+            older: None,
+            labels: Default::default(),
+        };
         let of = |keys| Arc::new(KeyRanges::of(&Vec::from_iter((0..keys).map(|it| (it << 32, 0)))));
         cache.insert("large", &key, of(1_000));
         for file in 0..10 * UNUSED_FOR_INSERTS {

@@ -1,5 +1,7 @@
 //! The columns by which the rows of a table match.
 
+use std::cmp::Ordering;
+use std::hash::{Hash, Hasher};
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
@@ -33,6 +35,43 @@ pub(crate) struct RowKey {
     pub(crate) is_primary: bool,
     /// The rows that can match although they lack some of `series`.
     pub(crate) older: Option<OlderRows>,
+    #[serde(skip)]
+    pub(crate) labels: Labels,
+}
+
+/// The stored and the shown name of each column of a key that has been renamed. They are only for messages, and tell
+/// no two keys apart.
+#[derive(Debug, Clone, Default)]
+pub(crate) struct Labels(Vec<(String, String)>);
+
+impl Labels {
+    fn of<'a>(&'a self, stored: &'a str) -> &'a str {
+        self.0.iter().find(|it| it.0 == stored).map_or(stored, |it| &it.1)
+    }
+}
+
+impl PartialEq for Labels {
+    fn eq(&self, _: &Labels) -> bool {
+        true
+    }
+}
+
+impl Eq for Labels {}
+
+impl PartialOrd for Labels {
+    fn partial_cmp(&self, other: &Labels) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
+}
+
+impl Ord for Labels {
+    fn cmp(&self, _: &Labels) -> Ordering {
+        Ordering::Equal
+    }
+}
+
+impl Hash for Labels {
+    fn hash<H: Hasher>(&self, _: &mut H) {}
 }
 
 /// A hash of a row's series, and its time in the unit of its column. Rows that match have equal ones.
@@ -52,14 +91,18 @@ impl Definition {
             let first_time = options.primary_key.iter().find(is_time);
             (&options.primary_key[..], options.time_column.as_ref().or(first_time).cloned())
         } else {
-            let time = options.time_column.as_deref().unwrap_or(DEFAULT_TIME_COLUMN);
+            let time = self.time_of_points()?;
             // A date cannot tell the points of one day apart.
             type_of(time).filter(|it| matches!(it, DataType::Timestamp(..)))?;
             (self.tags()?, Some(time.to_owned()))
         };
         let series = columns.iter().filter(|&name| Some(name) != time.as_ref()).cloned().collect();
         let older = self.older_rows.clone().filter(|_| !is_primary);
-        Some(RowKey { series, time, is_primary, older })
+        let renamed = columns.iter().filter(|_| self.is_mapped()).filter_map(|name| {
+            let shown = self.shown_name(self.schema.index_of(name).ok()?)?;
+            (shown != name).then(|| (name.clone(), shown.clone()))
+        });
+        Some(RowKey { series, time, is_primary, older, labels: Labels(renamed.collect()) })
     }
 
     /// The key by which a write with this rule matches rows, if it does.
@@ -141,7 +184,8 @@ impl RowKey {
             |name: &&String| rows.column_by_name(name).is_none_or(|it| it.null_count() > 0);
         match self.columns().filter(|_| self.is_primary).find(has_nulls) {
             Some(name) => Err(Error::InvalidRows(format!(
-                "column {name} is part of the primary key, and cannot be NULL"
+                "column {} is part of the primary key, and cannot be NULL",
+                self.labels.of(name)
             ))),
             None => Ok(()),
         }
@@ -153,7 +197,7 @@ impl RowKey {
             let text = rows.column_by_name(name).and_then(|it| array_value_to_string(it, row).ok());
             String::from_iter(text.unwrap_or_default().chars().take(LONGEST_SHOWN_CHARS))
         };
-        let names = Vec::from_iter(self.columns().cloned()).join(", ");
+        let names = Vec::from_iter(self.columns().map(|it| self.labels.of(it))).join(", ");
         format!("({names})=({})", Vec::from_iter(self.columns().map(value)).join(", "))
     }
 

@@ -39,9 +39,8 @@ impl Merged {
         table: &Definition,
     ) -> Result<Vec<usize>> {
         let mut loses_value = vec![false; self.replaced.len()];
-        for (old, new) in
-            stored.columns().iter().zip(self.rows.columns()).take(table.schema.fields().len())
-        {
+        for place in (0..table.schema.fields().len()).filter(|&it| table.shown_name(it).is_some()) {
+            let (old, new) = (stored.column(place), self.rows.column(place));
             let compare = make_comparator(old, new, SortOptions::default());
             let (compare, pairs) =
                 (compare.map_err(Error::internal)?, self.replaced.iter().zip(&self.successors));
@@ -174,7 +173,11 @@ impl<'a> Meeting<'a> {
         // The nanoseconds are not compared: a file is not worth rewriting only to record them.
         let columns =
             proposed.columns().iter().zip(stored.columns()).take(table.schema.fields().len());
-        let comparators = columns.map(|(a, b)| make_comparator(a, b, SortOptions::default()));
+        let comparators =
+            columns.enumerate().map(|(place, (a, b))| match table.shown_name(place) {
+                Some(_) => make_comparator(a, b, SortOptions::default()),
+                None => Ok(Box::new(|_, _| std::cmp::Ordering::Equal) as DynComparator),
+            });
         let comparators =
             comparators.collect::<std::result::Result<_, _>>().map_err(Error::internal)?;
         let origins =

@@ -298,8 +298,13 @@ impl Source {
         }
     }
 
-    /// Starts to decode it into batches for `table`.
+    /// Starts to decode it into batches that have the stored columns of `table`.
     pub fn decoder(self, table: &Definition, limits: Limits) -> Result<Decoder, Error> {
+        let mapped = table.is_mapped().then(|| Box::new(table.clone()));
+        Ok(Decoder { mapped, ..self.decoder_as_shown(table.shown(), limits)? })
+    }
+
+    fn decoder_as_shown(self, table: &Definition, limits: Limits) -> Result<Decoder, Error> {
         match self {
             Source::Body(format, csv, body) => {
                 let decoder =
@@ -341,6 +346,8 @@ impl Source {
 pub struct Decoder {
     reader: Option<Box<dyn Reader>>,
     coarse_times: CoarseTimes,
+    /// The table, if it stores other columns than the reader makes.
+    mapped: Option<Box<Definition>>,
     limits: Limits,
     decoded_bytes: usize,
     /// So many of the next rows are left out.
@@ -381,6 +388,7 @@ impl Decoder {
         Decoder {
             reader: Some(reader),
             coarse_times: CoarseTimes::default(),
+            mapped: None,
             limits,
             decoded_bytes: 0,
             unwanted_rows: 0,
@@ -388,6 +396,7 @@ impl Decoder {
     }
 
     fn count(&mut self, batch: RecordBatch) -> Result<RecordBatch, Error> {
+        let batch = as_stored(self.mapped.as_deref(), batch)?;
         // A row costs time further on even if all that it holds is one bit.
         self.decoded_bytes += batch.get_array_memory_size().max(8 * batch.num_rows());
         self.limits.check_total(self.decoded_bytes).map(|()| batch)
@@ -414,6 +423,11 @@ impl Iterator for Decoder {
             }
         }
     }
+}
+
+fn as_stored(mapped: Option<&Definition>, rows: RecordBatch) -> Result<RecordBatch, Flaw> {
+    let Some(table) = mapped else { return Ok(rows) };
+    table.as_stored(rows).map_err(|error| Flaw::new(error.to_string()))
 }
 
 fn row_text(row: &[u8]) -> Result<&str, Flaw> {

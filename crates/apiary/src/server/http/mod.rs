@@ -203,8 +203,9 @@ async fn table(
 
 async fn tables(Serving(node): Serving) -> Result<impl IntoResponse, ApiError> {
     let describe = |table: Snapshot| {
-        let schema = table.definition().visible_schema();
-        let options = table.definition().view().is_none().then(|| &table.definition().options);
+        let schema = table.definition().shown().visible_schema();
+        let options =
+            table.definition().view().is_none().then(|| &table.definition().shown().options);
         let column =
             |it: &FieldRef| json!({ "name": it.name(), "type": it.data_type().to_string() });
         json!({

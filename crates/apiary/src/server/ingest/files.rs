@@ -73,7 +73,8 @@ impl Ingest {
         if snapshot.rows() == 0 {
             loaded.note_empty(snapshot.version().0).await?;
         }
-        let (definition, sent_bytes) = (loaded.loads.definition(), body.source.bytes() as u64);
+        let (definition, sent_bytes) =
+            (loaded.loads.definition().shared_as_shown(), body.source.bytes() as u64);
         let Survey { first_row, values } = self.survey(&body.source, definition, u64::MAX).await?;
         if values.rows == 0 {
             return self.write_rows(table, body, None, reservation).await;

@@ -259,7 +259,7 @@ impl Ingest {
     ) -> Result<Ack, Error> {
         let columns = Mutex::new(None);
         let prepare = |append: &mut Append| {
-            *columns.lock() = Some(append.definition().schema.clone());
+            *columns.lock() = Some(append.definition().shown().schema.clone());
             scope.limit(append);
         };
         let appended = self.append(table, source, prepare, key, reservation).await;

@@ -130,7 +130,7 @@ async fn compare(node: &Node, views: &[(String, String)], when: &str) {
     }
 }
 
-async fn follow(node: Node, views: &[(String, String)]) {
+async fn follow(node: Node, views: &[(String, String)], is_mapped: bool) {
     node.make_views(&Vec::from_iter(views.iter().map(|(query, _)| &**query))).await;
     compare(&node, views, "with no rows").await;
     node.add_batch(1).await;
@@ -139,6 +139,9 @@ async fn follow(node: Node, views: &[(String, String)]) {
     node.add_batch(5).await;
     compare(&node, views, "with late rows").await;
 
+    if is_mapped {
+        node.must("ALTER TABLE r SET (column_mapping = 'true')").await;
+    }
     let before = node.version_of("r").await;
     node.must("ALTER TABLE r RENAME v TO moisture, RENAME n TO v").await;
     node.must("ALTER TABLE r ADD c1 INT, ADD n INT").await;
@@ -158,10 +161,10 @@ async fn follow(node: Node, views: &[(String, String)]) {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn generated_views_have_the_values_and_types_of_their_queries() {
-    for seed in random::seeds(0..2) {
+    for seed in random::seeds(0..3) {
         let dice = Env::simulated(seed);
         let node = if seed % 2 == 0 { Node::start(&store()) } else { Node::sharing(&store()) };
-        follow(node, &Vec::from_iter((0..VIEWS).map(|_| view(&dice)))).await;
+        follow(node, &Vec::from_iter((0..VIEWS).map(|_| view(&dice))), seed % 3 == 2).await;
     }
 }
 
@@ -180,6 +183,10 @@ async fn fractions_local_times_and_names_mean_what_they_do_in_the_query() {
             "*",
         ),
     ];
-    follow(Node::start(&store()), &views.map(|(query, read)| (query.to_owned(), read.to_owned())))
-        .await;
+    follow(
+        Node::start(&store()),
+        &views.map(|(query, read)| (query.to_owned(), read.to_owned())),
+        false,
+    )
+    .await;
 }

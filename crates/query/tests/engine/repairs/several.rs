@@ -44,6 +44,15 @@ impl History {
         rows.map(|(id, _)| id).collect()
     }
 
+    async fn fails_a_trial(&self, env: &Env) -> bool {
+        let trials = Vec::from_iter((0..TRIALS).map(|_| self.trial(env)));
+        let outcomes = stream::iter(&trials)
+            .map(|it| AssertUnwindSafe(self.lose_several(it)).catch_unwind())
+            .buffered(TRIALS_AT_ONCE);
+        let outcomes: Vec<_> = outcomes.collect().await;
+        outcomes.iter().any(Result::is_err)
+    }
+
     async fn lose_several(&self, trial: &Trial) {
         let (store, lost) = (store(), trial.lost.concat());
         let (bucket, _) = store.connect();
@@ -112,15 +121,19 @@ async fn whichever_objects_are_lost_together_each_row_is_there_once_or_named() {
         let steps = Vec::from_iter([Insert].into_iter().chain(middle).chain([Insert]));
         let has_key = below(3) == 0;
         println!("seed {seed}: key {has_key}, {steps:?}");
-        let history = &History::of(&steps, has_key).await;
-        let trials = Vec::from_iter((0..TRIALS).map(|_| history.trial(&env)));
-        let outcomes = stream::iter(&trials)
-            .map(|it| AssertUnwindSafe(history.lose_several(it)).catch_unwind())
-            .buffered(TRIALS_AT_ONCE);
-        let outcomes: Vec<_> = outcomes.collect().await;
-        failures.extend(outcomes.iter().any(Result::is_err).then_some(seed));
+        let history = History::of(&steps, has_key).await;
+        failures.extend(history.fails_a_trial(&env).await.then_some(seed));
     }
     assert!(failures.is_empty(), "the seeds {failures:?} fail");
+}
+
+#[tokio::test]
+async fn whichever_objects_of_a_mapped_table_are_lost_together_each_row_is_there_once_or_named() {
+    for seed in seeds() {
+        let env = Env::simulated(seed);
+        let history = History::of(&steps_with_mapping(&env, seed % 4 == 3), seed % 2 == 1).await;
+        assert!(!history.fails_a_trial(&env).await, "seed {seed}");
+    }
 }
 
 #[tokio::test]

@@ -13,6 +13,7 @@ mod last_buckets;
 mod limits;
 mod many_files;
 mod many_series;
+mod mapped_columns;
 mod mixed;
 mod narrow_limits;
 mod new_tags;

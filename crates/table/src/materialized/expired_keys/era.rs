@@ -31,7 +31,8 @@ fn number_of(table: &Definition, name: &String) -> Option<u32> {
 }
 
 fn name_of(table: &Definition, number: u32) -> Option<String> {
-    table.numbered_columns().find(|it| it.0 == number).map(|it| it.1.name().clone())
+    let place = table.numbered_columns().position(|it| it.0 == number)?;
+    table.shown_name(place).map(|_| table.schema.field(place).name().clone())
 }
 
 fn numbers_of(table: &Definition, has_type: impl Fn(&DataType) -> bool) -> BTreeSet<u32> {

@@ -70,7 +70,7 @@ pub(crate) fn definition_in(entry: &Entry) -> Option<&Option<Arc<Definition>>> {
 pub(super) fn is_bookkeeping(change: &Change) -> bool {
     match change {
         Change::Define(_) | Change::AddFile(_) | Change::RemoveFile { .. } => false,
-        Change::Begin
+        Change::SetProtocol { .. }
         | Change::RaiseFormat(_)
         | Change::AdvanceWriteQueue { .. }
         | Change::Fence { .. }

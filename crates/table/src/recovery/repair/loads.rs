@@ -11,13 +11,13 @@ impl Plan {
     /// A repair that is then interrupted only makes loads look for rows that they will find.
     pub(super) async fn tell_loads(&self, repaired_in: Version) -> Result<()> {
         let Some(table) = &self.state.definition else { return Ok(()) };
-        let column = time_column(table).map(|at| table.schema.field(at).name());
+        let column = time_column(table).and_then(|at| table.shown_name(at));
         let mut extremes = BTreeMap::new();
         for add in &self.loss.files {
             let file = DataFile::new(&self.state.table, add.clone())?;
-            let known = table.schema.fields().iter().enumerate().filter_map(|(at, column)| {
+            let known = (0..table.schema.fields().len()).filter_map(|at| {
                 let stats = file.column_stats(&table.schema, at);
-                Some((column.name().clone(), stats.min.clone()?..=stats.max.clone()?))
+                Some((table.shown_name(at)?.clone(), stats.min.clone()?..=stats.max.clone()?))
             });
             extremes.insert(file.key.clone(), Vec::from_iter(known));
         }

@@ -22,7 +22,8 @@ impl LostDefinition<'_> {
     }
 
     fn is_like(&self, table: &Definition) -> bool {
-        let (defined, fields) = (self.defined, self.defined.schema.fields());
+        let (table, defined) = (table.shown(), self.defined.shown());
+        let fields = defined.schema.fields();
         let has_more = table.has_had_id(defined.id) && table.schema.fields().starts_with(fields);
         (table.schema.fields() == fields || has_more) && table.options == defined.options
     }
@@ -89,6 +90,7 @@ pub(super) fn redefine(
 /// Whether `table` is `now` after changes of columns that dropped none, and left its key and its views as they were.
 fn renames_or_widens(table: &Definition, now: &Definition) -> bool {
     let numbers = |table: &Definition, only_key: bool| {
+        let table = table.shown();
         let key = table.row_key();
         let is_key = |name: &String| key.iter().flat_map(|it| it.columns()).any(|it| it == name);
         let columns = table.numbered_columns().filter(|it| !only_key || is_key(it.1.name()));

@@ -56,7 +56,8 @@ impl Plan {
         };
         let (since, mut schemas) = (gap.since, Vec::new());
         let live = gap.added.iter().rev().filter_map(|path| replay.state.files.get(path));
-        for file in live.take(NEWEST_FILES) {
+        let added = Vec::from_iter(live.take(NEWEST_FILES).cloned());
+        for file in &added {
             schemas.extend(inspector.bytes(&Needed::rows(file)).await?.and_then(visible_schema));
         }
         if let Some(newest) = schemas.first().filter(|it| !begin_alike(it, &table.schema)) {
@@ -75,6 +76,14 @@ impl Plan {
             if begin_alike(&stored, &table.schema) {
                 let more = columns_beyond(&stored, &table);
                 add_columns(&mut table, more);
+            }
+        }
+        // A lost version has dropped such a column by column mapping.
+        for place in 0..table.schema.fields().len() {
+            let has_nulls =
+                |it: &Arc<DataFile>| it.column_stats(&table.schema, place).null_count > Some(0);
+            if !table.schema.field(place).is_nullable() && added.iter().any(has_nulls) {
+                table = table.with_nulls_in(place)?.into();
             }
         }
         replay.define(Some(Arc::new(table.unsure_of_later_columns(since)?)), false);
@@ -152,6 +161,8 @@ impl Plan {
 /// `table` after the changes of columns that would give it `schema`, if there are such. This decides only what
 /// becomes of its options, keys and views. No row is converted by it.
 fn with_columns(table: &Definition, schema: &Schema, env: &Env) -> Option<Definition> {
+    // A rewrite leaves the names that were shown.
+    let table = table.shown();
     let (mut changes, mut wanted) = (Vec::new(), schema.fields().iter().peekable());
     for old in table.schema.fields() {
         let is_its = |name: &String| name == old.name() || table.schema.index_of(name).is_err();

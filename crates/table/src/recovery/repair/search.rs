@@ -9,14 +9,13 @@ use bytes::Bytes;
 use super::Overlap;
 use crate::data_file::{key_of, row_hashes};
 use crate::name::leading_version;
-use crate::{Contents, DEFAULT_TIME_COLUMN, Definition, Error, Result, Version};
+use crate::{Contents, Definition, Error, Result, Version};
 
 /// The columns in which two versions of one row agree. There are none if the table's rows have no key.
 pub(super) fn key_columns(table: &Definition) -> Vec<usize> {
     let names = match table.tags() {
         Some(tags) if table.options.primary_key.is_empty() => {
-            let time = table.options.time_column.as_deref().unwrap_or(DEFAULT_TIME_COLUMN);
-            Vec::from_iter(tags.iter().map(String::as_str).chain([time]))
+            Vec::from_iter(tags.iter().map(String::as_str).chain(table.time_of_points()))
         }
         _ => Vec::from_iter(table.options.primary_key.iter().map(String::as_str)),
     };

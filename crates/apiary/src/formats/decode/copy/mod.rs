@@ -16,7 +16,7 @@ use self::binary::Binary;
 pub use self::binary::{BINARY_SIGNATURE, numeric_as_text};
 use self::text::Text;
 use super::coarse_times::CoarseTimes;
-use super::{Error, Flaw, match_columns};
+use super::{Error, Flaw, as_stored, match_columns};
 
 /// One of the three formats of `COPY`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -50,6 +50,7 @@ pub struct CopyOptions {
 pub struct CopyDecoder {
     unread: BytesMut,
     reader: Box<dyn Reader>,
+    mapped: Option<Box<Definition>>,
     coarse_times: CoarseTimes,
 }
 
@@ -72,6 +73,7 @@ impl CopyDecoder {
         options: &CopyOptions,
         zone: Zone,
     ) -> Result<CopyDecoder, Error> {
+        let (mapped, table) = (table.is_mapped().then(|| Box::new(table.clone())), table.shown());
         let sources = match_columns(names.iter().copied(), &table.schema)?;
         let mut columns = Vec::from_iter((0..sources.len()).filter(|it| sources[*it].is_some()));
         columns.sort_by_key(|column| sources[*column]);
@@ -79,7 +81,12 @@ impl CopyDecoder {
             CopyFormat::Binary => Box::new(Binary::new(table, columns)),
             _ => Box::new(Text::new(table, columns, options.clone(), zone)),
         };
-        Ok(CopyDecoder { unread: BytesMut::new(), reader, coarse_times: CoarseTimes::of(table) })
+        Ok(CopyDecoder {
+            unread: BytesMut::new(),
+            reader,
+            mapped,
+            coarse_times: CoarseTimes::of(table),
+        })
     }
 
     /// Adds the next piece of the data.
@@ -116,7 +123,8 @@ impl CopyDecoder {
     }
 
     fn finish(&mut self) -> Result<Option<RecordBatch>, Error> {
-        Ok(self.reader.finish()?.map(|it| self.coarse_times.round(it)).transpose()?)
+        let stored = |rows| as_stored(self.mapped.as_deref(), self.coarse_times.round(rows)?);
+        Ok(self.reader.finish()?.map(stored).transpose()?)
     }
 }
 

@@ -84,6 +84,7 @@ pub(super) struct Savepoint {
 impl Layout {
     /// The layout of `table`, or of one that is still to be made.
     pub fn of(table: Option<&Definition>) -> Result<Layout, Flaw> {
+        let table = table.map(Definition::shown);
         let columns = table.iter().flat_map(|table| table.schema.fields());
         let columns = Vec::from_iter(columns.map(|column| Field::clone(column)));
         let existing = columns.len();
@@ -145,7 +146,7 @@ impl Layout {
             && !self.origins.iter().any(|origin| origin.is_first_new)
     }
 
-    /// Each column of `table` whose key format 1 would have put into an older one, with that one.
+    /// Each stored column of `table` whose key format 1 would have put into an older one, with that one.
     pub fn parted_columns(table: &Definition) -> Vec<(usize, usize)> {
         let older =
             table.line_names().and_then(|it| it.older).filter(|it| it.last_micros.is_some());
@@ -156,7 +157,10 @@ impl Layout {
         };
         let keys = layout.tags.iter().chain(&layout.fields).filter(|(_, own)| **own >= older);
         let pairs = keys.filter_map(|(key, &own)| Some((own, layout.column_called(key)?.0)));
-        pairs.filter(|&(own, shared)| shared < older && layout.columns[own].is_nullable()).collect()
+        let pairs =
+            pairs.filter(|&(own, shared)| shared < older && layout.columns[own].is_nullable());
+        let stored = |place| table.stored_place(place);
+        pairs.map(|(own, shared)| (stored(own), stored(shared))).collect()
     }
 
     /// The columns that the table will have.

@@ -383,8 +383,9 @@ impl Session {
                 None => self.login.node.tables.snapshot_for_definition(&table).await,
             };
             if !matches!(view, Err(apiary_table::Error::NotFound(_))) {
-                columns
-                    .extend(view?.definition().schema.fields().iter().map(|it| it.name().clone()));
+                columns.extend(
+                    view?.definition().shown().schema.fields().iter().map(|it| it.name().clone()),
+                );
             }
         }
         self.compute(bytes, move || telegraf::with_plain_names(&sql, columns)).await

@@ -185,7 +185,7 @@ async fn other_tables(
 ) -> Result<BTreeMap<TableName, FilesHash>> {
     let (schema, mut others) = (session.schema_for_ref(TableReference::bare(""))?, BTreeMap::new());
     for name in schema.table_names() {
-        let provider = schema.table(&name).await?;
+        let provider = schema.table(&name).await?.map(crate::catalog::mapped::stored);
         if let Some(PinnedTable { snapshot, .. }) =
             provider.as_ref().and_then(|it| it.downcast_ref())
             && snapshot.name() != subject.name()
