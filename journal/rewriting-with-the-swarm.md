@@ -38,7 +38,7 @@ So only the collector deletes them, by [its one rule](one-rule-for-deleting-file
 | A job's pins and results | Jobs are swept after twenty minutes, and belong to one build. |
 | **A receipt for each file, and a hold that the collector lists** | One more listing in a round that has garbage. |
 
-Both are hints. If a hold is missed the watermark passes the files, the ledger refuses them, and they are made again. A receipt is believed only if its files are still there.
+Both are hints. If a hold is missed the watermark passes the files, the ledger refuses them, and they are made again. A receipt of another attempt is believed only once a task has read its files through. At first they only had to be there, and a rotten one was committed.
 
 ## Small jobs that overlap
 
@@ -68,6 +68,16 @@ and not seventeen, the files a third of the farm's size, and each shed a seventh
 
 Only 34 MB were uploaded in vain. `EXPLAIN` said five minutes.
 
+**With each shed's true share** the table has 294 files of 5.6 GB, and the correction uploads 10.5 GB, which is 1,406 s of the four uplinks. On 5f43dcfd it took 1,853 s, or **1.32** times that, with one shed cut off
+from 30 s to 150 s. The 24 nodes had 640 MiB each, and were otherwise as above; the table above is of `--seconds 9600` on nodes of 384 MiB. It was one run. Every row was there afterwards, and just that sensor's were corrected.
+
+| meanwhile | count | median | p90 | longest |
+| --- | --- | --- | --- | --- |
+| look-ups and routine questions, at the three other sheds | 3,116 | 0.35 s | 0.47 s | 1.00 s |
+| `INSERT` of one row | 1,037 | 1.6 s | 2.0 s | 3.1 s |
+
+Before it they took 0.28 s and 1.6 s at the median.
+
 **A wrong guess** was that a few boards fill a link. In the simulation one paced board gets 70% of it. Here one got about a third, and six about 60%. More tasks for each site, topped up sooner, should be faster, and have not been tried.
 The first runs, with three boards to a shed, were slower still: the boards were stocking their empty cards, and an upload gives way to the delay of either direction.
 
@@ -78,5 +88,6 @@ Compaction does not wait for a rewrite that may last hours. Where it replaces a 
 - The statement's subqueries and joins, and the check of a primary key at the commit, which reads the keys of every file of the same times.
 - The commit itself, which names every file. The farm's 16,635 files take 2.6 kB each, so a rename is a request of 46 MB, of the 64 MiB allowed. A transaction holds 32 MiB, which is
   about 8,000 files of an `UPDATE`. No commit of that size has been tried on a thin link.
+  Raising the limit would not do: an `UPDATE` of all the farm's files would be a version of about 70 MB, which every board that is asked must fetch and hold. It needs a version that names its files by manifests.
 - A statement that stays with its first snapshot begins again if retention drops one of its files meanwhile.
 - An `UPDATE` leaves a small file of new rows for each file that it changes, and questions read those until they are merged.

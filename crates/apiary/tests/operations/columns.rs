@@ -66,12 +66,14 @@ async fn other_readers_read_a_mapped_table_rightly_or_refuse_it_until_it_is_rewr
     let rig = start(2, node()).await?;
     let (first, second) = (rig.client().at(0), rig.client().at(1));
     ask(&first, "CREATE TABLE readings (wet INT NOT NULL, plot INT, field DOUBLE)").await?;
-    first.write_patiently("readings", &Batch::csv("wet,plot,field\n100,1,0.5\n")).await?;
+    first
+        .write_patiently("readings", &Batch::csv("wet,plot,field\n100,1,0.5\n").key("old"))
+        .await?;
     let change = "ALTER TABLE readings SET (column_mapping = 'true'), DROP wet, RENAME field TO wet, \
         RENAME plot TO field, ADD plot INT";
     ask(&second, change).await?;
     // The first node still has the old names in mind.
-    first.write_patiently("readings", &Batch::csv("wet,plot,field\n2,7,30\n")).await?;
+    first.write_patiently("readings", &Batch::csv("wet,plot,field\n2,7,30\n").key("new")).await?;
     assert_eq!(
         ask(&second, "SELECT field, wet, coalesce(plot, 0) FROM readings ORDER BY 1").await?,
         "1,0.5,0\n30,2.0,7"
