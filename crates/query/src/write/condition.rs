@@ -76,13 +76,15 @@ impl StoredPlaces {
     /// `predicate`, as a function of stored rows.
     fn in_stored(&self, predicate: Arc<dyn PhysicalExpr>) -> Option<Arc<dyn PhysicalExpr>> {
         let Some(table) = &self.0 else { return Some(predicate) };
-        let moved = tree_node::TreeNode::transform_up(predicate, |part| match part.downcast_ref::<Column>() {
-            Some(seen) if seen.index() < table.shown().schema.fields().len() => {
-                let stored = Column::new(self.name(seen.index(), ""), self.place(seen.index()));
-                Ok(Transformed::yes(Arc::new(stored) as Arc<dyn PhysicalExpr>))
+        let moved = tree_node::TreeNode::transform_up(predicate, |part| {
+            match part.downcast_ref::<Column>() {
+                Some(seen) if seen.index() < table.shown().schema.fields().len() => {
+                    let stored = Column::new(self.name(seen.index(), ""), self.place(seen.index()));
+                    Ok(Transformed::yes(Arc::new(stored) as Arc<dyn PhysicalExpr>))
+                }
+                Some(_) => datafusion::common::internal_err!("it is no column of the table"),
+                None => Ok(Transformed::no(part)),
             }
-            Some(_) => datafusion::common::internal_err!("it is no column of the table"),
-            None => Ok(Transformed::no(part)),
         });
         moved.ok().map(|it| it.data)
     }
