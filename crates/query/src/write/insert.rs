@@ -40,7 +40,7 @@ impl Engine {
                 let find = async {
                     let (catalog, _) =
                         self.pin_for_rewrite(request, &source, &permit, None).await?;
-                    let columns = target(&catalog, table)?.definition().schema.clone();
+                    let columns = target(&catalog, table)?.definition().shown().schema.clone();
                     find_passages(request, (&source, &catalog), &columns, &permit).await
                 };
                 Box::pin(find).await
@@ -64,7 +64,7 @@ impl Engine {
         };
         let sources = match &planned {
             Ok((catalog, _)) => {
-                Sources::of_insert(catalog, &snapshot.definition().schema, &passages?)
+                Sources::of_insert(catalog, &snapshot.definition().shown().schema, &passages?)
             }
             Err(_) => Sources::default(),
         };
@@ -78,7 +78,8 @@ impl Engine {
             self.run(request, rewrites, earlier, planned, permit, async { Ok(()) }).await?;
         let fit =
             |rows| if is_earlier { in_columns_of(&snapshot, rows, rewrites) } else { Ok(rows) };
-        let stream = stream.map(|rows| returning.note(fit(rows?)?)).boxed();
+        let as_stored = |rows| Ok(snapshot.definition().as_stored(returning.note(rows)?)?);
+        let stream = stream.map(|rows| fit(rows?).and_then(as_stored)).boxed();
         let _workspace = self.fill(&mut append, stream).await?;
         let transaction = request.transaction.clone().unwrap_or_else(|| self.tables.transaction());
         let sources = if append.rows() > 0 { sources.as_read(&versions) } else { Vec::new() };
@@ -156,7 +157,7 @@ impl Engine {
 /// The rows of a job are laid out for the table as an earlier attempt saw it. The columns that have
 /// been added since are NULL. If the others differ, the job is given up for another.
 fn in_columns_of(table: &Snapshot, rows: RecordBatch, rewrites: &Rewrites) -> Result<RecordBatch> {
-    let (ours, theirs) = (table.definition().schema.fields(), rows.schema_ref().fields());
+    let (ours, theirs) = (table.definition().shown().schema.fields(), rows.schema_ref().fields());
     let mut pairs = ours.iter().zip(theirs);
     if theirs.len() > ours.len()
         || pairs.any(|(a, b)| (a.name(), a.data_type()) != (b.name(), b.data_type()))

@@ -72,7 +72,7 @@ impl Sources {
     ) -> Sources {
         let each = catalog.named.iter().filter_map(|(written, (it, _))| {
             let (name, table) = (it.name().clone(), it.definition().clone());
-            let is_copied = has_most_columns(columns, &table.schema) || judge(&name)?;
+            let is_copied = has_most_columns(columns, &table.shown().schema) || judge(&name)?;
             let is_current = written == name.as_str();
             Some((Provenance { name, table, version: it.version(), is_copied }, is_current))
         });
@@ -110,7 +110,11 @@ pub(super) async fn find_passages(
     columns: &Schema,
     permit: &Permit,
 ) -> Result<Passages> {
-    if catalog.named.iter().all(|(_, (it, _))| has_most_columns(columns, &it.definition().schema)) {
+    if catalog
+        .named
+        .iter()
+        .all(|(_, (it, _))| has_most_columns(columns, &it.definition().shown().schema))
+    {
         return Ok(Passages::new());
     }
     let session = Session::with(catalog, request.time_zone.clone(), permit.client()).await?;
