@@ -186,7 +186,7 @@ impl Engine {
             .map(|rows| as_stored(check_can_be_stored(&rows?)?, &table.definition().schema))
             .boxed();
         let _workspace = self.fill(&mut append, stream).await?;
-        let sources = sources.as_read(&versions);
+        let sources = sources.at_versions(&versions);
         report.versions = versions;
         Ok(match transaction.insert(&table, append).await {
             Ok(rows) => {

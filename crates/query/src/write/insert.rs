@@ -81,7 +81,7 @@ impl Engine {
         let stream = stream.map(|rows| returning.note(fit(rows?)?)).boxed();
         let _workspace = self.fill(&mut append, stream).await?;
         let transaction = request.transaction.clone().unwrap_or_else(|| self.tables.transaction());
-        let sources = if append.rows() > 0 { sources.as_read(&versions) } else { Vec::new() };
+        let sources = if append.rows() > 0 { sources.at_versions(&versions) } else { Vec::new() };
         let inheritance =
             Box::pin(transaction.inheritance((table, snapshot.definition()), sources)).await?;
         report.versions = versions;

@@ -80,7 +80,7 @@ impl Sources {
     }
 
     /// The query may have read later `versions` than it was planned for, or have joined a job with its own.
-    pub(super) fn as_read(self, versions: &BTreeMap<String, u64>) -> Vec<Provenance> {
+    pub(super) fn at_versions(self, versions: &BTreeMap<String, u64>) -> Vec<Provenance> {
         let as_read = |(source, is_current): (Provenance, bool)| {
             let read = versions.get(source.name.as_str()).filter(|_| is_current);
             Provenance { version: read.map_or(source.version, |it| Version(*it)), ..source }

@@ -1,5 +1,7 @@
 //! No count limits a table's ancestors, so each must lapse with its keys.
 
+#![allow(clippy::unwrap_used, reason = "helpers of tests")]
+
 use apiary_bucket::sim::{Profile, SimStore};
 use apiary_table::{Error, Provenance, Result, TableName};
 use tokio::time::sleep;
