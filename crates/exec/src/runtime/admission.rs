@@ -26,7 +26,7 @@ use super::Account;
 use crate::error::{Error, ErrorKind, Result};
 
 /// Light statements spend most of their time waiting for the store, so there are many places.
-pub(super) const LIGHT_PLACES: usize = 32;
+const LIGHT_PLACES: usize = 32;
 const LIGHT_QUEUE: usize = 512;
 const HEAVY_QUEUE: usize = 64;
 const SWARM_PLACES: usize = 8;
@@ -191,12 +191,6 @@ impl Admission {
     /// Leave for a light question to go on without a grant although it is late, if that can be had now.
     pub(super) fn delayed_place(&self, user: &User) -> Option<Place> {
         self.delayed.free_place(user)
-    }
-
-    /// Whether another than `user` waits for leave to start.
-    pub(super) fn has_rival(&self, user: &User) -> bool {
-        let line = self.light.line.lock();
-        line.users.iter().any(|(other, standing)| other != user && !standing.waiting.is_empty())
     }
 
     /// Waits for a grant of so many `places` of memory.

@@ -70,8 +70,6 @@ use crate::error::{Error, ErrorKind, Result};
 
 /// How long a query may run without a grant of memory, unless it has been [delayed](Runner::until_overdue).
 const LIGHT_TIME: Duration = Duration::from_secs(3);
-/// One that has computed for longer does not keep its first place beyond that, or a crowd of heavy ones would.
-const MOST_CPU_TO_STAY: Duration = Duration::from_millis(250);
 /// A statement is not cut short in its planning before it has had this much of a processor.
 const LIGHT_PLANNING_CPU: Duration = Duration::from_millis(400);
 
@@ -353,20 +351,18 @@ impl Runner {
     }
 
     /// Returns when a query that has sent no rows must have a grant to go on. A light question that a slow board, card or
-    /// store has delayed needs none, or it would wait for the end of whatever scans have them all. If the places for those
-    /// are taken, it keeps its first, unless another client wants one.
+    /// store has delayed needs none, or it would wait for the end of whatever scans have them all.
     async fn until_overdue(&self, share: &Share) {
         self.env.sleep(LIGHT_TIME).await;
-        let (admission, user, mut delayed) = (&self.admission, share.account.user(), None);
         let goes_on = || !share.may_run_long() && share.is_light() && !share.is_worth_freeing();
-        let may_stay = || share.account.cpu() < MOST_CPU_TO_STAY && !admission.has_rival(user);
-        while share.fast_path.is_none() && goes_on() {
-            let move_over = || admission.delayed_place(user).inspect(|_| share.hold(None));
-            delayed = delayed.or_else(move_over);
-            if delayed.is_none() && !may_stay() {
-                return;
+        if share.fast_path.is_none()
+            && goes_on()
+            && let Some(_place) = self.admission.delayed_place(share.account.user())
+        {
+            share.hold(None);
+            while goes_on() {
+                self.env.sleep(LOOK_INTERVAL).await;
             }
-            self.env.sleep(LOOK_INTERVAL).await;
         }
     }
 

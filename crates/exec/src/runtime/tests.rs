@@ -510,27 +510,6 @@ async fn a_light_question_that_is_delayed_does_not_wait_for_the_grants_of_scans(
     assert_eq!((heavy_account.profile().restarts, runner.admission.queued()), (1, 1));
 }
 
-#[tokio::test]
-async fn a_crowd_of_delayed_questions_keeps_its_places_unless_another_client_wants_one() {
-    let crowd_beside = async |newcomer: &str| {
-        let (runner, mut accounts) = (Arc::new(runner()), Vec::new());
-        let _scans = runner.admit(Class::Alone, &Account::default()).await.unwrap();
-        let delayed = || runner.admission.delayed_place(&User::default());
-        let (_taken, mut crowd) = (Vec::from_iter(std::iter::from_fn(delayed)), Vec::new());
-        for _ in 0..admission::LIGHT_PLACES {
-            let permit = runner.admit(Class::Light, &Account::of(User::named("crowd"))).await;
-            accounts.push(permit.as_ref().unwrap().account().clone());
-            crowd.push(delayed_rows(&runner, permit.unwrap()));
-        }
-        let _queued = runner.admission.queue_light(&User::named(newcomer));
-        let answers = runner.env.timeout(3 * LIGHT_TIME, futures::future::try_join_all(crowd));
-        let are_answered = answers.await.is_some_and(|it| it.is_ok());
-        (are_answered, accounts.iter().any(|it| it.profile().restarts > 0))
-    };
-    let outcomes = tokio::join!(crowd_beside("crowd"), crowd_beside("another"));
-    assert_eq!(outcomes, ((true, false), (false, true)));
-}
-
 /// Sleeping stands for waiting for a core.
 #[tokio::test]
 async fn planning_is_cut_short_for_what_it_computes_and_not_for_its_wait_for_a_core() {
