@@ -73,6 +73,7 @@ Many figures were taken on a busy machine, and say so. See [where the time goes 
 - [Keeping a node within its memory](query-memory.md), [the ways past it](past-the-memory-limit.md), and [the allocator](allocator.md)
 - [Running statements in a worker process](query-worker.md), [keeping that worker](keeping-the-worker.md), [also when it is full or starved](a-full-worker-is-not-a-leaking-one.md), and [the node's own heap](the-nodes-heap.md)
 - [A light question beside heavy ones, when to spread, and the slow node](light-beside-heavy.md), [on one core](one-core-for-the-light-question.md), and [what still held them up](what-held-light-questions-up.md)
+- [The whole board's processor, a slow board's ration, and overload](the-whole-boards-processor.md)
 - [Four small nodes against one large one: windows by time, cold scans, the slow node, spellings](four-nodes-and-one.md)
 
 **The swarm**

@@ -3,7 +3,8 @@
 //! The kernel shares a core evenly among the threads that want it, whatever order the [scheduler](super::scheduler)
 //! has put their tasks in. On a board with four threads and one core, a look-up would have a quarter of it beside a
 //! scan. So a thread takes a task only if there is a core for it, or if its statement [has had little](has_had_little). The
-//! background leaves to the foreground the cores that it is using. `journal/one-core-for-the-light-question.md` has the figures.
+//! background leaves to the foreground the cores that it is using. The figures are in
+//! `journal/one-core-for-the-light-question.md` and `journal/the-whole-boards-processor.md`.
 //!
 //! Where the processor is rationed, the background would use up the ration while a question waits for the store, and each
 //! reply would then wait for the next. So there it stands still from a light question's first step to its end. A core that is

@@ -1,7 +1,7 @@
 //! How often the watch on [memory](super::memory) and [threads](super::threads) looks.
 //!
 //! A process grows only as it computes, so the watch goes by processor time. By the clock it would wake 200 times a second
-//! while a question waits for the store, which takes a tenth of a slow board.
+//! while a question waits for the store, which took a tenth of a board's time.
 
 use std::time::Duration;
 
