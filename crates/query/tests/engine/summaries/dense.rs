@@ -211,13 +211,7 @@ async fn rows_that_each_series_has_at_another_time_are_read_by_series() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn the_last_rows_of_a_live_sensor_need_no_summary_and_those_of_a_silent_one_are_found() {
-    only_a_silent_sensors_last_rows_need_a_pack(farm().await).await;
-}
-
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_live_sensor_needs_no_summary_though_the_newest_files_are_too_short_to_have_latest_rows()
-{
+async fn the_last_rows_are_right_where_the_newest_files_are_too_short_to_have_latest_rows() {
     let (node, hour) = (farm().await, START / 3_600 + 3);
     for file in 0..9 {
         let rows = format!(
@@ -228,10 +222,16 @@ async fn a_live_sensor_needs_no_summary_though_the_newest_files_are_too_short_to
         node.ask(&rows).await.unwrap();
         compact_in_slices(&node, Some(hour..hour + 1), Some(5)).await;
     }
-    only_a_silent_sensors_last_rows_need_a_pack(node).await;
+    for sensor in ["s4", "s3", "none"] {
+        let sql =
+            format!("SELECT * FROM readings WHERE sensor = '{sensor}' ORDER BY ts DESC LIMIT 20");
+        check(&node, &sql).await;
+    }
 }
 
-async fn only_a_silent_sensors_last_rows_need_a_pack(node: Node) {
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_last_rows_of_a_live_sensor_need_no_summary_and_those_of_a_silent_one_are_found() {
+    let node = farm().await;
     let last = |sensor: &str| {
         format!("SELECT * FROM readings WHERE sensor = '{sensor}' ORDER BY ts DESC LIMIT 20")
     };
