@@ -38,8 +38,9 @@ The lab's cage looks up the name of each file that is read or written, which was
    Its steps were to take one core between them, but nobody waited for a step of over 20 ms, and on a throttled board all are. So it kept four threads, and a look-up had a fifth of the ration.
    The patience now goes by the ration. A light statement waits for no core, and a larger one waits for the light ones, but for a step now and then.
 4. **The watch on memory woke 200 times a second,** and opened two files each time. It now looks once in 5 ms of the worker's processor time, and at least 20 times a second. Within 64 MiB of stopping a query it is as quick as before.
-5. **A sensor's last hundred rows** are looked for in the last minutes, by a pace that was taken from the latest rows of the eight newest files. Files of half a minute have none. So after some minutes of ingest the search went to six months of rollups, in six to eight rounds.
-   The farm's runs fit that: it worked for their first minutes, and then not. It now looks among 64 files, and reads half as far back. A test shows the case, and **the gain has not been timed.**
+5. **A sensor's last hundred rows** are looked for in the last minutes, by a pace that was taken from the latest rows of the eight newest files. If none had any, the search went to six months of rollups, in six to eight rounds.
+   On the farm it did go there, mostly after some minutes of ingest, and we infer that its newest files were too short to have latest rows. It now looks among 64 files, and reads half as far back.
+   **That cause is unconfirmed.** Five minutes of ingest on a small table did not bring the case about: six such look-ups had medians of 0.55 and 0.78 s by spelling before, and 0.69 and 0.59 after. The test checks only the answers.
 
 ## What it gains
 
