@@ -10,13 +10,14 @@ use apiary_swarm::{Hold, LeaseLost, NodeId};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, OwnedSemaphorePermit, oneshot};
 
-use super::bundle::SLOWEST_LISTING;
 use super::bundle::sender::Bundle;
+use super::bundle::timetable::Timetable;
 use super::commit_request::CommitRequest;
 use super::congestion::Congestion;
 use super::draft::QueuedRequest;
 use super::forecast::Forecast;
 use super::head_hint::HeadHint;
+use super::inline_limit::InlineLimit;
 use super::polling_rate::{PollingRate, is_near, list_every};
 use super::takeover_timer::{Advice, TakeoverTimer};
 use super::writer::Context;
@@ -34,6 +35,8 @@ const READ_SPARINGLY: u64 = 6;
 const TRUST_FORECAST: u64 = 12;
 /// A write that has waited this long is at risk of taking two seconds.
 const LATE_AFTER: Duration = Duration::from_secs(1);
+/// Where versions are further apart than this, no scan is filling the links, and writes are late only later.
+const USUAL_GAP: Duration = Duration::from_millis(500);
 const PRESS_FOR: Duration = Duration::from_secs(1);
 /// A writer leaves room in each compact header for half as many commit results again as the fullest recent version
 /// had, and at least for this many. That estimate falls by a quarter for each version that it reads.
@@ -69,6 +72,8 @@ pub(crate) struct Outstanding {
     pub(crate) landed_at: Option<Moment>,
     /// The bundle in which it has landed, if any, and a channel that closes when it is answered.
     pub(crate) bundled: Option<(Arc<Bundle>, oneshot::Sender<()>)>,
+    /// When it is likely to be listed, if it is meant for a bundle.
+    pub(crate) timetable: Option<Timetable>,
     pub(crate) table_when_sent: Option<Option<Arc<Definition>>>,
     /// The first commit request of a write queue has a pin, which keeps the watermark from passing
     /// its base version.
@@ -81,6 +86,7 @@ pub(crate) struct Outstanding {
 pub(crate) struct Unanswered {
     pub(crate) commit_requests: Mutex<VecDeque<Outstanding>>,
     congestion: Mutex<Congestion>,
+    inline_limit: Mutex<InlineLimit>,
     /// Wakes the follower.
     pub(crate) news: Notify,
 }
@@ -93,6 +99,8 @@ struct Due {
     earliest_head_hint: Moment,
     /// `None` if the store is far away, since its round trips then vary too much to tell.
     latest: Option<Moment>,
+    /// If the time of its version is known, no reading before then would find that.
+    first_read: Option<Moment>,
     /// From then on its reads are [pressing](Bucket::pressing).
     late: Moment,
 }
@@ -199,7 +207,14 @@ impl Follower<'_> {
         let Context { ledger, unanswered, .. } = self.context;
         let (env, due) = (ledger.bucket.env(), self.commit_result_due());
         let forecast = self.forecast.next_read(ledger.bucket.agreed_time_ms());
+        let first_read = due.and_then(|due| due.first_read);
         let expected = match (due.map(|due| due.latest), forecast) {
+            _ if first_read.is_some() && self.streak < READ_SPARINGLY => {
+                if let Some(at) = first_read.filter(|_| !self.context.is_committer()) {
+                    env.sleep_until(at).await;
+                }
+                self.streak.min(2)
+            }
             (Some(None), Some((wait, count))) if self.streak < TRUST_FORECAST => {
                 if !self.context.is_committer() {
                     env.sleep(wait).await;
@@ -248,6 +263,7 @@ impl Follower<'_> {
             .await?;
         for (_, results) in &entries {
             *expected = (*expected * 3 / 4).max(results + results / 2).max(LEAST_EXPECTED_RESULTS);
+            unanswered.inline_limit.lock().note_version(*results);
         }
         Ok(entries.into_iter().map(|(entry, _)| entry).collect())
     }
@@ -261,21 +277,24 @@ impl Follower<'_> {
             self.head_hint.has_many_write_queues() && it.polling_rate == PollingRate::Steady
         })?;
         let after = |round_trips| commit_request.sent_at + bucket.round_trip() * round_trips;
-        // A bundle first waits to be listed.
-        let is_bundled = commit_request.bundled.is_some();
-        let listed_within = if is_bundled { SLOWEST_LISTING } else { Duration::ZERO };
-        let late = after(5).max(commit_request.sent_at + LATE_AFTER) + listed_within;
-        Some(match is_near(bucket) {
-            true => Due {
+        let (round_trip, timetable) = (bucket.round_trip(), commit_request.timetable);
+        let slower_pace = self.forecast.gap().unwrap_or_default().saturating_sub(USUAL_GAP);
+        let waits_for = timetable.map_or(slower_pace, |it| it.period(bucket));
+        let late = after(5).max(commit_request.sent_at + LATE_AFTER) + waits_for;
+        let due = Due { earliest_head_hint: after(3), first_read: None, latest: None, late };
+        Some(match timetable {
+            _ if is_near(bucket) => Due {
                 earliest_head_hint: after(5),
                 latest: Some(after(5) + list_every(bucket)),
-                late,
+                ..due
             },
-            false => Due {
-                earliest_head_hint: after(if is_bundled { 6 } else { 3 }),
-                latest: None,
-                late,
-            },
+            None => due,
+            Some(timetable) => {
+                // The listing, the bundles, the file and the version are a round trip or more each.
+                let listing = timetable.first_listing(bucket, commit_request.sent_at);
+                let first_read = Some(listing + round_trip * 11 / 2);
+                Due { earliest_head_hint: listing + round_trip * 3, first_read, ..due }
+            }
         })
     }
 
@@ -338,10 +357,25 @@ impl Follower<'_> {
                 commit_requests.retain(|commit_request| commit_request.slot >= commit_result.slot);
                 commit_requests.pop_front_if(|oldest| oldest.slot == commit_result.slot)
             };
-            let Some(Outstanding { waiters, table_when_sent, landed_at, .. }) = answered else {
+            let Some(Outstanding {
+                waiters,
+                table_when_sent,
+                sent_at,
+                landed_at,
+                polling_rate,
+                timetable,
+                ..
+            }) = answered
+            else {
                 continue;
             };
             let now = ledger.bucket.env().now();
+            // A bundle takes only small parts, and every committer fetches all of it.
+            let is_paced = polling_rate == PollingRate::Steady && timetable.is_none();
+            unanswered
+                .inline_limit
+                .lock()
+                .note_answer(now - sent_at, self.forecast.gap().filter(|_| is_paced));
             // On a slow store all requests wait, and sending them again would not help.
             let landed_at = landed_at.filter(|_| ledger.bucket.slowness().is_none());
             unanswered.congestion.lock().note_answer(now, now - landed_at.unwrap_or(now));
@@ -441,6 +475,11 @@ impl Unanswered {
     pub(crate) fn is_backed_up(&self, now: Moment) -> bool {
         let landed_at = self.commit_requests.lock().front().and_then(|oldest| oldest.landed_at);
         landed_at.is_some_and(|at| self.congestion.lock().refuses_after(now - at))
+    }
+
+    /// How many bytes of rows the next write may put in its commit request.
+    pub(crate) fn inline_limit_bytes(&self) -> usize {
+        self.inline_limit.lock().bytes()
     }
 
     fn oldest(&self) -> Option<Slot> {
