@@ -410,10 +410,12 @@ impl Tables {
     }
 
     async fn add_to_catalog(&self, name: &TableName, most_names: usize) -> Result<()> {
-        if self.0.catalog.enter(name, most_names).await? {
+        let is_new = self.0.catalog.enter(name, most_names).await;
+        // The name may have been entered before the store failed, and will not be new to another try.
+        if !matches!(is_new, Ok(false) | Err(Error::InvalidDefinition(_))) {
             self.0.member.spread_news();
         }
-        Ok(())
+        is_new.map(drop)
     }
 
     /// Enters `name` in the catalog. Names stay there for good, but only tables that exist count

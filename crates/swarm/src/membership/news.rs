@@ -44,9 +44,11 @@ pub(super) fn may_have_had_jobs(earlier: Option<NewsMark>, later: Option<NewsMar
 }
 
 impl Member {
-    /// How far this node has heard the news. `None` if it hears none.
+    /// How far this node has heard the news. `None` if it hears none, or if nodes of another build may be spreading none.
     pub fn news_mark(&self) -> Option<NewsMark> {
-        self.news().mark_among(self.cached_roster().alive().count())
+        let roster = self.cached_roster();
+        let mark = self.news().mark_among(roster.alive().count())?;
+        roster.alive().all(|node| node.build == self.build()).then_some(mark)
     }
 
     /// Waits, without polling, until somebody may have [spread news](Member::spread_news) since the `mark`.
@@ -63,9 +65,7 @@ impl Member {
 
     /// Tells the others, in the background, that something which they seldom look at has changed.
     pub fn spread_news(&self) {
-        if !is_small_swarm(self.cached_roster().alive().count()) {
-            self.news().to_spread.notify_one();
-        }
+        self.news().to_spread.notify_one();
     }
 
     /// The board has just been read to its end, which is at `next`.
@@ -83,6 +83,11 @@ impl Member {
     {
         loop {
             self.news().to_spread.notified().await;
+            // A node that has just started cannot tell yet how large the swarm is.
+            self.joined().await;
+            if is_small_swarm(self.cached_roster().alive().count()) {
+                continue;
+            }
             if add_entry().await.is_err() {
                 self.news().to_spread.notify_one();
             }
