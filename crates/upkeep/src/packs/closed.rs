@@ -262,7 +262,7 @@ impl Closer {
         let mut below = BTreeMap::new();
         for pack in index.closed() {
             let describe =
-                |it: &Pack<M>| (it.stem.clone(), it.manifest.parts(), it.part_keys.clone());
+                |it: &Pack<M>| (it.stem.clone(), it.keys().count(), it.part_keys.clone());
             let packs = match earlier.get(&pack.stem) {
                 Some(packs) => Some(Arc::clone(packs)),
                 None => pack.open(&self.bucket).await?.map(|open| {

@@ -247,11 +247,13 @@ impl<K: Maker> Workshop<K> {
             _ => 0,
         };
         let editions = members.iter().filter_map(|member| match member {
-            Member::Pack(pack) if pack.can_be_renewed() => Some(pack.edition),
+            Member::Pack(pack) if pack.can_be_renewed() => Some(pack.edition()),
             _ => None,
         });
+        let edition = editions.fold(K::EDITION, u32::min);
         Ok(Pack {
-            edition: editions.fold(K::EDITION, u32::min),
+            edition: edition.min(1),
+            later_editions: edition.saturating_sub(1),
             stem: parts.stem,
             part_keys: Vec::new(),
             made_ms: self.now_ms(),

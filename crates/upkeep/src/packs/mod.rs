@@ -68,9 +68,12 @@ pub struct Pack<M> {
     part_keys: Vec<String>,
     /// When it was made, by the store's clock.
     made_ms: i64,
-    /// The [edition](Maker::EDITION) of the rules by which it was made, or any pack below it that is not closed, whichever is lower.
+    /// Its [edition](Pack::edition), up to the first.
     #[serde(default)]
     edition: u32,
+    /// How many more it has. A node that knows only the first leaves their additions out when it writes the index, and so this too.
+    #[serde(default)]
+    later_editions: u32,
     /// What [identifies](apiary_table::Checksums::identify) each part. The first release kept none.
     #[serde(default)]
     checksums: Vec<Option<u32>>,
@@ -147,6 +150,7 @@ impl<M: Clone> Pack<M> {
             part_keys: self.part_keys.clone(),
             made_ms: self.made_ms,
             edition: self.edition,
+            later_editions: self.later_editions,
             checksums: self.checksums.clone(),
             tail_bytes: self.tail_bytes.clone(),
             manifest: self.manifest.clone(),
@@ -164,9 +168,9 @@ impl<M> Pack<M> {
         !self.kind.is_plain()
     }
 
-    /// The [edition](Maker::EDITION) of the rules by which it was made.
+    /// The [edition](Maker::EDITION) of the rules by which it was made, or any pack below it that is not closed, whichever is lower.
     pub fn edition(&self) -> u32 {
-        self.edition
+        self.edition + self.later_editions
     }
 
     /// Where one of its parts is in the bucket.
@@ -288,6 +292,7 @@ mod tests {
             part_keys: Vec::new(),
             made_ms: 0,
             edition: 0,
+            later_editions: 0,
             checksums,
             tail_bytes,
             manifest: (),

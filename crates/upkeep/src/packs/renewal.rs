@@ -137,7 +137,7 @@ impl<M: Manifest> Pack<M> {
     }
 
     fn is_outdated(&self, edition: u32) -> bool {
-        self.can_be_renewed() && self.edition < edition
+        self.can_be_renewed() && self.edition() < edition
     }
 
     /// The packs at or below this one that are from before `edition`. Each comes before its members, which are in order of time.

@@ -120,13 +120,12 @@ async fn a_limit_reads_only_the_entries_near_it_and_old_packs_gain_that() {
     assert!(with_times < plain + 30_000, "{with_times} bytes with times, and {plain} without");
     assert!(of_all < 41_000 * 2 + 30_000, "{of_all} bytes for 41,000 entries");
 
-    // The same packs, as if they were of the first edition.
+    // The same packs, once a node of the first edition has written the index, with only what it knows of them.
     fn outdate(packs: &mut Value) {
         match packs {
             Value::Array(all) => all.iter_mut().for_each(outdate),
             Value::Object(pack) => {
-                pack.get_mut("edition").into_iter().for_each(|it| *it = 1.into());
-                pack.remove("bins");
+                pack.retain(|name, _| !["bins", "also_by", "later_editions"].contains(&&name[..]));
                 pack.values_mut().for_each(outdate);
             }
             _ => {}
@@ -138,6 +137,16 @@ async fn a_limit_reads_only_the_entries_near_it_and_old_packs_gain_that() {
     let old: Index = serde_json::from_value(old).unwrap();
     node.bucket.put(INDEX, old.encode()).await.unwrap();
     assert!(!check(&Node::start(&node.store), &alarms).await.contains(BINS));
+
+    // Until they are renewed, a sweep must spare all their parts.
+    let parts = || Vec::from_iter(node.store.contents("packs/readings/").into_keys());
+    let (before, hasty) = (parts(), Pace { fan_in: 2, grace: Duration::ZERO, ..Pace::default() });
+    let sweeper = Node::start(&node.store);
+    sweeper.engine.packer().at(hasty).tend(&TableName::parse("readings").unwrap()).await.unwrap();
+    let (after, stems) = (parts(), Vec::from_iter(old.0.iter().map(|it| it.key(0))));
+    for stem in stems.iter().map(|it| it.trim_end_matches("0.parquet")) {
+        assert!(before.iter().filter(|it| it.starts_with(stem)).all(|it| after.contains(it)));
+    }
 
     let node = pack_in_pairs(&Node::start(&node.store)).await;
     assert_eq!(check(&node, &alarms).await, plan);

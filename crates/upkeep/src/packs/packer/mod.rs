@@ -421,9 +421,9 @@ impl<M: Manifest> Index<M> {
 }
 
 impl<M: Manifest> Pack<M> {
-    /// The keys of its own parts, in order of index.
+    /// The keys of its own parts, in order of index. A manifest that an earlier build has written again may not count them all.
     pub(super) fn keys(&self) -> impl Iterator<Item = String> {
-        (0..self.manifest.parts()).map(|index| self.key(index))
+        (0..self.manifest.parts().max(self.checksums.len())).map(|index| self.key(index))
     }
 
     pub(super) fn packs(&self) -> impl Iterator<Item = &Self> {
