@@ -55,7 +55,7 @@ Many figures were taken on a busy machine, and say so. See [where the time goes 
 - [How many questions need no raw scan](fewer-raw-scans.md)
 - [One sensor's six months, over a thin link](one-sensor.md)
 - [Fetching only the cells that a question needs](pages-and-shards.md)
-- [The worst spellings of look-ups and value questions](the-worst-spellings.md), and [bins for histograms](bins-for-histograms.md)
+- [The worst spellings of look-ups and value questions](the-worst-spellings.md), [bins for histograms](bins-for-histograms.md), and [a test of those](testing-bins-and-their-upgrade.md)
 - [Half a million groups, and the round trips before them](a-long-answer.md)
 - [Fewer cells, fewer entries, and less of the index](fewer-cells-and-a-shorter-index.md)
 - [Rollups of files with gaps](rollups-of-files-with-gaps.md)
