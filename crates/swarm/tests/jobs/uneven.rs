@@ -525,6 +525,22 @@ async fn scans_that_come_together_are_served_oldest_first() {
     assert!(soonest(&three) < soonest(&alone) * 1.3 && three.work < 1.1);
 }
 
+#[tokio::test(start_paused = true)]
+async fn older_scans_that_prove_long_hold_up_a_short_one_only_for_seconds() {
+    let mut farm = Farm::start().await;
+    farm.ask("waking", 1, 1).await;
+    farm.tiles.iter_mut().for_each(|tile| tile.surprise = 200);
+    let mut long = Vec::new();
+    for node in &farm.nodes[..3] {
+        long.push(node.0.submit_unnamed(farm.plan(node).await.0).await.unwrap());
+    }
+    farm.tiles.iter_mut().for_each(|tile| tile.surprise = 1);
+    let beside = farm.ask("beside long scans", 1, 2).await;
+    long.clear();
+    let after = farm.ask("once those are given up", 1, 1).await;
+    assert!(beside.percentile(100, |it| it.wait).max(after.wait()) < 15.0);
+}
+
 /// For long enough that the slow boards are tried again.
 #[tokio::test(start_paused = true)]
 async fn the_last_task_ends_soon_after_most_while_some_boards_are_slow_and_others_have_hiccups() {
@@ -612,7 +628,8 @@ async fn boards_that_restart_with_their_cards_scan_at_once_from_those() {
     let usual = farm.ask("before a power cut", 1, 2).await;
     farm.boot().await;
     let after = farm.ask("after it", 1, 2).await;
-    assert!(farm.nodes[0].1.roster().alive().count() > farm.nodes.len() * 3 / 2);
+    let roster = farm.nodes[0].1.fresh_roster().await.unwrap();
+    assert!(roster.alive().count() > farm.nodes.len() * 3 / 2);
     assert!(after.wait() < usual.wait() * 2.0 && after.tiles_fetched == 0);
 }
 

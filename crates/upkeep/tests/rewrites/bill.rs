@@ -230,4 +230,14 @@ async fn a_large_swarm_seldom_reads_the_catalog_and_still_hears_of_a_new_table_a
     nodes[0].tables.create(&name(0), &schema, &BTreeMap::new(), None).await.unwrap();
     sleep(seconds(5)).await;
     assert!(nodes.iter().all(|node| node.tables.known_names().contains(&name(0))));
+
+    // Also if its name was entered by a try that then failed.
+    sleep(seconds(120)).await;
+    let (second, options) = (name(1), BTreeMap::new());
+    nodes[0].link.refuse(|verb, key| verb == Verb::Put && key == "catalog/hint");
+    nodes[0].tables.create(&second, &schema, &options, None).await.unwrap_err();
+    nodes[0].link.heal();
+    nodes[0].tables.create(&second, &schema, &options, None).await.unwrap();
+    sleep(seconds(45)).await;
+    assert!(nodes.iter().all(|node| node.tables.known_names().contains(&second)));
 }
