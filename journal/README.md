@@ -165,5 +165,5 @@ Many figures were taken on a busy machine, and say so. See [where the time goes 
 - [The last check of format 2](the-last-check-of-format-2.md)
 - [The check after the changes to packs, partials and jobs](the-check-after-packs-and-partials.md), and [its hour of faults](the-hour-on-a-machine-of-its-own.md)
 - [The checker on format 3](the-check-of-format-3.md), and [the last check of the promises](the-last-check-of-the-promises.md)
-- Independent tests of [halos](testing-halos.md), of [races, restarts and throttling](testing-races-disks-and-throttling.md), of [light questions and the pyramid](testing-light-questions-and-the-pyramid.md), of [the newest packs and the standstill](testing-the-newest-packs-and-the-standstill.md), of [carried windows](testing-carried-windows-and-roundabout-questions.md), of [unasked help](testing-unasked-help-and-the-changed-tests.md), and of [the closed losses](breaking-the-closed-losses.md)
+- Independent tests of [turns and news](testing-turns-and-news.md), of [halos](testing-halos.md), of [races, restarts and throttling](testing-races-disks-and-throttling.md), of [light questions and the pyramid](testing-light-questions-and-the-pyramid.md), of [the newest packs and the standstill](testing-the-newest-packs-and-the-standstill.md), of [carried windows](testing-carried-windows-and-roundabout-questions.md), of [unasked help](testing-unasked-help-and-the-changed-tests.md), and of [the closed losses](breaking-the-closed-losses.md)
 - [Past verdicts on the promises](verdicts-on-the-promises.md)

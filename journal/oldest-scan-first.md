@@ -42,7 +42,7 @@ All figures are from `crates/swarm/tests/jobs/uneven.rs` with `APIARY_TEST_SHEDS
 49dae4aa made 28,900 requests for the first row. On a second seed, short scans took 4.9 s before, and 4.8 with all but the first of the changes below. **So scans end sooner, but their tail is no shorter:** the mark has moved as far as the last task.
 
 **On 997 boards the gain was smaller.** Even scans waited 6.5 s for 6.7, and those with slow boards 5.9 for 7.1, with tails of 2.4 and 2.7 s for 1.8 and 1.9. Probably boards that hear of two jobs in one poll often begin the newer first, and the older then runs beside it.
-At that size the test of a power cut failed its own premise, that the first board's roster has most boards twice. The scans took 4.5 s for 4.4 before the cut. The old code passes there, and we did not find why this does not.
+At that size the test of a power cut failed its own premise, that the first board's roster has most boards twice. The scans took 4.5 s for 4.4 before the cut. The test [read a stale roster](testing-turns-and-news.md).
 
 **More sound boards are eased:** 17 of 700 even ones for 1, and 90 for 63 where about 70 are slow. On 997 it was 167 for 95. Probably a task that shared its board now stands out, since most no longer do.
 
