@@ -95,6 +95,15 @@ class Reloads(WithFiles):
         self.load(log(0, 20))
         self.has(*range(20))
 
+    def test_half_a_line_gives_way_though_its_row_still_stores_a_dropped_column(self) -> None:
+        self.load(log(0, 13)[:-2])
+        sql("ALTER TABLE t SET (column_mapping = 'true')")
+        sql("ALTER TABLE t ADD COLUMN note VARCHAR")
+        sql("UPDATE t SET note = 'seen'")
+        sql("ALTER TABLE t DROP COLUMN note")
+        self.load(log(0, 20))
+        self.has(*range(20))
+
     def test_what_was_loaded_follows_a_restore_and_a_replacement(self) -> None:
         self.load(log(0, 10))
         [good] = column("SELECT max(version) FROM t$history")

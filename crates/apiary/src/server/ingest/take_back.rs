@@ -15,6 +15,8 @@ use crate::formats::decode::Source;
 /// Matches the first row that equals `row`.
 struct OneCopy {
     row: RecordBatch,
+    /// The places that are compared. A dropped column may still be stored, with values that `row` cannot have.
+    shown: Vec<usize>,
     is_found: AtomicBool,
 }
 
@@ -33,7 +35,10 @@ impl Ingest {
                 Some([row]) if row.num_rows() == 1 => row.clone(),
                 _ => Err(apiary_table::Error::InvalidRows("expected one short row".into()))?,
             };
-            let condition = Arc::new(OneCopy { row, is_found: AtomicBool::new(false) });
+            let table = snapshot.definition();
+            let shown = 0..table.shown().schema.fields().len();
+            let shown = shown.map(|it| table.stored_place(it)).collect();
+            let condition = Arc::new(OneCopy { row, shown, is_found: AtomicBool::new(false) });
             Ok::<_, Error>((snapshot, condition as Arc<dyn Condition>))
         };
         let memory_bytes = self.tables.memory().writer_bytes();
@@ -61,7 +66,8 @@ impl Condition for OneCopy {
 
     fn test(&self, rows: &RecordBatch) -> apiary_table::Result<BooleanArray> {
         let mut is_equal = BooleanBuffer::new_set(rows.num_rows());
-        for (theirs, ours) in rows.columns().iter().zip(self.row.columns()) {
+        let pairs = rows.columns().iter().zip(self.row.columns()).enumerate();
+        for (_, (theirs, ours)) in pairs.filter(|(place, _)| self.shown.contains(place)) {
             let same = not_distinct(theirs, &Scalar::new(ours));
             let same = same.map_err(|error| apiary_table::Error::Internal(error.to_string()))?;
             is_equal = &is_equal & same.values();
