@@ -73,6 +73,16 @@ The simulated processor is shared as the real one is, but has no card beside it.
 - A job gave up its pins when its tasks had succeeded, unless its answer read a table. But any last step opens the tables' manifests, so with a short history a client that came to another node could have the job begun again.
   Pins now last until a last step has ended. We read that from the code, and do not know that it is what [the checker met](the-last-check-of-the-promises.md).
 
+## Sleepers beside small jobs
+
+The ledger's test of a thousand nodes on a saturated store had passed with a longest write of 2.9 s, for a limit of 3. It then took 3.4 s, and 2.4 and 3.0 on two other seeds.
+Reading the board took 40% of the store's time. Nearly 900 nodes that no job concerned searched for its head at every poll. We did not find which change had tipped the test: it was not the clock or the watchers' looks.
+
+A sleeper whose last poll found three entries or more now takes the hint for the head, and reads the chain only if the hint has nothing new. A stale hint can cost it one more poll.
+On eight seeds the longest write is 1.8 to 2.3 s, and 17 to 23 scans end in ten seconds, for 13 to 17.
+
+The hint for nodes that are awake too gave 1.7 and 2.0 s, but would make every small job wait for its PUT. Slower polls from a round trip of 150 or 250 ms gave 2.2 to 3.3 s, later copies 2.8, and reading more versions at once 2.7.
+
 ## What stands in the way
 
 - **A round's first part begins 1.3 s after the mark, and its task ends 1.7 s later.** A sound board's task has two or three tiles whose other holder is slow, and those are fetched.

@@ -323,13 +323,14 @@ impl Board {
         // Nodes that start together, as after a power cut, would otherwise poll at the same instants for ever.
         let (place, started) = (env.random_fraction(), env.now());
         let (mut share, unhurried) = (place, chain(&self.member.bucket().unhurried()));
-        let mut fruitless = 0;
+        let (mut fruitless, mut gained) = (0, 0);
         loop {
             let (mut sent, before) = (env.now(), self.known.read(|known| known.next));
             let is_by_hint = fruitless < MOST_FRUITLESS_POLLS && self.is_one_of_many_awake();
             let chain = if self.is_one_of_many_asleep() { &unhurried } else { &self.chain };
             let polled = match is_by_hint {
                 true => self.refresh_by_hint().await,
+                false if self.sleeps_beside_a_run(gained) => self.glance_at_hint(before).await,
                 false => self.refresh_by(chain).await,
             };
             if let Err(error) = polled {
@@ -337,6 +338,7 @@ impl Board {
                 back_off(env).await;
             }
             let seen = self.known.read(|known| known.next);
+            gained = seen.0 - before.0;
             fruitless = if seen == before { fruitless.saturating_add(1) } else { 0 };
             // Making sure that a new entry is the last was as good as a poll.
             if seen != before && self.is_hinted() && !is_by_hint {
@@ -370,6 +372,21 @@ impl Board {
         self.known.read(|known| known.changes.awake(&roster, now)) > polling::MANY
             && self.own_interval() < polling::SLOWEST
             && self.is_nearly_current()
+    }
+
+    /// Whether the board is busy with jobs that do not concern this node, whose last poll `gained` so many entries.
+    /// Hundreds of such nodes would each search for its head at every poll.
+    fn sleeps_beside_a_run(&self, gained: u64) -> bool {
+        gained as f64 >= WORTH_A_HINT
+            && self.own_interval() == polling::SLOWEST
+            && self.is_hinted()
+            && self.is_nearly_current()
+    }
+
+    /// Takes the hint for the head if it has the slot `next` or a later one. The next poll is too far off to trust it otherwise.
+    async fn glance_at_hint(&self, next: Slot) -> Result<()> {
+        self.refresh_by_hint().await?;
+        if self.known.read(|known| known.next) == next { self.refresh().await } else { Ok(()) }
     }
 
     /// Takes the hint for the head, unless it is missing or far ahead.
