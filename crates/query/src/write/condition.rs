@@ -23,7 +23,7 @@ use apiary_table::{Definition, Snapshot};
 use arrow::array::{ArrayRef, AsArray, BooleanArray, RecordBatch, new_null_array};
 use arrow::compute::{and, cast};
 use arrow::datatypes::{DataType, Schema, SchemaRef};
-use datafusion::common::tree_node::{self, Transformed, TreeNodeRecursion};
+use datafusion::common::tree_node::{Transformed, TreeNodeRecursion};
 use datafusion::common::{DFSchemaRef, Result as DataFusionResult, ScalarValue};
 use datafusion::execution::SessionState;
 use datafusion::logical_expr::simplify::SimplifyContext;
@@ -76,15 +76,13 @@ impl StoredPlaces {
     /// `predicate`, as a function of stored rows.
     fn in_stored(&self, predicate: Arc<dyn PhysicalExpr>) -> Option<Arc<dyn PhysicalExpr>> {
         let Some(table) = &self.0 else { return Some(predicate) };
-        let moved = tree_node::TreeNode::transform_up(predicate, |part| {
-            match part.downcast_ref::<Column>() {
-                Some(seen) if seen.index() < table.shown().schema.fields().len() => {
-                    let stored = Column::new(self.name(seen.index(), ""), self.place(seen.index()));
-                    Ok(Transformed::yes(Arc::new(stored) as Arc<dyn PhysicalExpr>))
-                }
-                Some(_) => datafusion::common::internal_err!("it is no column of the table"),
-                None => Ok(Transformed::no(part)),
+        let moved = predicate.transform_up(|part| match part.downcast_ref::<Column>() {
+            Some(seen) if seen.index() < table.shown().schema.fields().len() => {
+                let stored = Column::new(self.name(seen.index(), ""), self.place(seen.index()));
+                Ok(Transformed::yes(Arc::new(stored) as Arc<dyn PhysicalExpr>))
             }
+            Some(_) => datafusion::common::internal_err!("it is no column of the table"),
+            None => Ok(Transformed::no(part)),
         });
         moved.ok().map(|it| it.data)
     }
