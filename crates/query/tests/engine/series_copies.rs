@@ -269,6 +269,15 @@ async fn joins_sorts_and_quantiles_by_series_have_the_same_answers_a_share_at_a_
         let plan = raw_answer(&node, &format!("EXPLAIN ANALYZE {sql}")).await.concat().concat();
         assert_eq!(plan.contains("BySharesExec"), goes_by_shares, "{plan}");
     }
+
+    let medians = format!("SELECT sensor, median(volts) FROM {a} GROUP BY 1 ORDER BY 2 LIMIT 70");
+    let expected = raw_answer(&node, &medians).await;
+    let rename = "SET (column_mapping = 'true'), RENAME volts TO charge, RENAME sensor TO probe";
+    node.ask(&format!("ALTER TABLE readings {rename}")).await.unwrap();
+    let medians = medians.replace("volts", "charge").replace("sensor", "probe");
+    assert_eq!(raw_answer(&node, &medians).await, expected);
+    let plan = raw_answer(&node, &format!("EXPLAIN ANALYZE {medians}")).await.concat().concat();
+    assert!(plan.contains("BySharesExec"), "{plan}");
     assert_eq!(node.engine.load().failed_rewrites, 0);
 }
 

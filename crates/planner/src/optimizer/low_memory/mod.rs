@@ -159,11 +159,22 @@ fn samples(
     plan.apply_deep(|node| {
         if let LogicalPlan::Aggregate(Aggregate { aggr_expr, input, .. }) = node {
             let calls = aggr_expr.iter().filter_map(call).filter(|it| is_wanted(it));
-            all.extend(calls.filter_map(|it| it.params.args.first()).map(|it| sample(it, input)));
+            for values in calls.filter_map(|it| it.params.args.first()) {
+                let stored = mapped_column(values, input)?;
+                all.push(sample(stored.as_ref().unwrap_or(values), input));
+            }
         }
         Ok(TreeNodeRecursion::Continue)
     })?;
     Ok(all)
+}
+
+/// The one column that `values` are made from, by its stored name, if that is of a table with mapped columns.
+fn mapped_column(values: &Expr, input: &LogicalPlan) -> Result<Option<Expr>> {
+    let [seen] = Vec::from_iter(values.column_refs())[..] else { return Ok(None) };
+    let found = table_columns(input, vec![seen.clone()])?;
+    let found = found.filter(|(source, _)| source.table.snapshot.definition().is_mapped());
+    Ok(found.and_then(|(_, mut names)| names.pop()).map(column))
 }
 
 /// The one column that `values` are made from, and the largest file of its table. That is the same
