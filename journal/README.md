@@ -106,7 +106,7 @@ Many figures were taken on a busy machine, and say so. See [where the time goes 
 - [Alerts that nobody owns](alerts.md)
 - [Names for boards, outside the roster](named-boards.md), and packages
 - [Restoring by copying files](restore.md)
-- [Changing columns by rewriting the table](changing-columns.md), or [by mapping them](column-mapping.md)
+- [Changing columns by rewriting the table](changing-columns.md), or [by mapping them](column-mapping.md), and [an independent test of that](testing-column-mapping.md)
 - [Rewriting with the whole swarm](rewriting-with-the-swarm.md), and [an independent test of it](testing-rewrites-by-the-swarm.md)
 - [A materialized view stores only what has expired](materialized-views.md)
 

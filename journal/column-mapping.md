@@ -66,4 +66,4 @@ Four nodes on `rural-queued`, one run on a loaded machine. The table had the far
 
 To find edges that had been missed, 257 of the engine's tests were run once with a patch that stored every column of every table under another name. None gave a wrong row. Eleven failed:
 seven compare the text of a plan or a definition, or a stored name; two passed when run alone; one has a transaction adopt a rival's table, which is refused if that is mapped; and one showed a real cost.
-A median by a renamed column of the series was no longer worked out a share at a time. That is not mended.
+A median was no longer worked out a share at a time. The renamed series was blamed, but [the cause was the renamed reading](testing-column-mapping.md).
