@@ -71,7 +71,7 @@ class Client:
     def begin(self):
         self.transaction = self.story.transaction()
         self.script, self.excuses = [], set()
-        self.id = f"{self.story.seed}/{len(self.story.log)}" if self.story.has_ids else None
+        self.id = f"{self.story.name}/{len(self.story.log)}" if self.story.has_ids else None
         self.send_begin(self.id)
 
     def send_begin(self, query_id):
@@ -172,11 +172,12 @@ def contents(tables):
 class Story:
     """Each has only a few kinds of step, so that those meet often."""
 
-    def __init__(self, seed, postgres):
-        self.seed, self.postgres, self.log, self.applied = seed, postgres, [], []
+    def __init__(self, seed, postgres, is_mapped=False):
+        self.name, self.is_mapped = f"{seed}m" if is_mapped else str(seed), is_mapped
+        self.postgres, self.log, self.applied = postgres, [], []
         self.chance = chance = random.Random(seed)
         keyed = chance.choice([[True], [True], [False], [True, False], [True, True]])
-        self.tables = {f"t{seed}_{number}": Table(it) for number, it in enumerate(keyed)}
+        self.tables = {f"t{self.name}_{number}": Table(it) for number, it in enumerate(keyed)}
         self.kinds = [chance.choice(["insert", "upsert"]), *chance.sample(KINDS, chance.randint(1, 4))]
         self.events = chance.sample(EVENTS, chance.randint(0, 3))
         self.has_ids = "resend" in self.events or chance.random() < 0.3
@@ -221,7 +222,7 @@ class Story:
 
     def create(self, client, name, table):
         assert [client.send(it) for it in table.creation(name)] == [DONE, DONE]
-        if self.seed % 2 and "alter" in self.events:
+        if self.is_mapped:
             assert client.send(f"ALTER TABLE {name} SET (column_mapping = 'true')") == DONE
 
     def drop(self, client, name):
@@ -285,13 +286,16 @@ class Interleavings(unittest.TestCase):
     def test_every_table_follows_from_what_clients_were_told(self):
         with psycopg.connect(f"postgresql://lab@/postgres?host={os.environ['POSTGRES']}", autocommit=True) as postgres:
             for seed in range(SEED, SEED + STORIES):
-                story = Story(seed, postgres)
-                with self.subTest(seed=seed):
-                    try:
-                        story.play()
-                    except (AssertionError, psycopg.Error) as error:
-                        error.add_note("\n".join(story.log))
-                        raise
+                stories = [Story(seed, postgres)]
+                if seed % 2 and "alter" in stories[0].events:
+                    stories.append(Story(seed, postgres, is_mapped=True))
+                for story in stories:
+                    with self.subTest(seed=seed, is_mapped=story.is_mapped):
+                        try:
+                            story.play()
+                        except (AssertionError, psycopg.Error) as error:
+                            error.add_note("\n".join(story.log))
+                            raise
 
     @unittest.expectedFailure
     def test_a_lost_race_for_a_column_fails_no_statement_on_another_table(self):
