@@ -49,7 +49,7 @@ Many figures were taken on a busy machine, and say so. See [where the time goes 
 - [Exact summaries](summaries.md), and [packs of them](packs.md)
 - [Slices of a minute, and packs of every grain](finishing-the-pyramid.md), and [packs of the newest files, and in pieces](packs-of-the-newest-files.md)
 - [Open packs](open-packs.md), [one field in slices of a minute](one-field-in-slices-of-a-minute.md), and [fetching only the new files that are wanted](only-the-new-files-that-are-wanted.md)
-- [Searches in four rounds](searches-in-four-rounds.md), and [quantiles in one pass](quantiles-in-one-pass.md), [also on the farm](quantiles-on-the-farm.md)
+- [Searches in four rounds](searches-in-four-rounds.md), and [quantiles in one pass](quantiles-in-one-pass.md), [also on the farm](quantiles-on-the-farm.md), and [a test of that](testing-quantiles-and-running-spreads.md)
 - [Fewer cells for value questions](fewer-cells-for-value-questions.md), [ordinary spellings](ordinary-spellings.md), [roundabout light questions](roundabout-light-questions.md), and [shorter rounds](shorter-rounds.md)
 - [Summaries that know values](histograms.md)
 - [How many questions need no raw scan](fewer-raw-scans.md)

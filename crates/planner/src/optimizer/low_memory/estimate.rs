@@ -8,7 +8,7 @@
 //! - each by itself, which adds up as the root of their squares;
 //! - one by far more than the rest, as when a busy sensor is stuck for some hours.
 //!
-//! `journal/quantiles-in-one-pass.md` has the errors from which the weights of those parts were chosen.
+//! `journal/quantiles-on-the-farm.md` has the errors from which the weights of those parts were chosen.
 
 use super::beta;
 use super::histogram::{Place, place, value_at};
@@ -109,7 +109,11 @@ impl Group {
     pub(super) fn doubt(&self, fraction: f64, effort: &mut Effort) -> Option<f64> {
         let all = self.rows();
         let slack = SLACK_OF_THE_MIDDLE * all * (4.0 * fraction.min(1.0 - fraction)).min(1.0);
-        let at = self.place_of(fraction * all, slack, effort)?;
+        let mut at = self.place_of(fraction * all, slack, effort)?;
+        // A gap between cells has no doubt, but the quantile may be in the tail of one beside it.
+        if !self.cells.iter().any(|it| it.spans(at)) {
+            at = self.place_of(fraction * all, 0.0, effort)?;
+        }
         let value = Some(value_at(at)).filter(|it| it.is_finite())?;
         let (mut skew, mut tails, mut squares, mut worst, mut chance) = (0.0, 0.0, 0.0, 0.0, 0.0);
         for cell in self.cells.iter().filter(|it| it.spans(at)) {
@@ -243,6 +247,21 @@ mod tests {
             let kept = all.iter().filter(|it| (low..=high).contains(it)).count();
             let truth = all[((all.len() - 1) as f64 * fraction) as usize];
             assert!((low..=high).contains(&truth) && kept < all.len() / 500, "{fraction}: {kept}");
+        }
+    }
+
+    #[test]
+    fn a_quantile_just_beside_a_gap_between_two_sensors_is_within_its_bracket() {
+        let noise = |n: u32| (f64::from(n) * 2_f64.sqrt()).fract() + (f64::from(n) * 0.618).fract();
+        for more in [10, 20, 30] {
+            let low = Vec::from_iter((0..100_000).map(|n| 1.0 + noise(n)));
+            let high = Vec::from_iter((0..100_000 + more).map(|n| 9.0 + noise(n)));
+            let cells = vec![cell(&low).unwrap(), cell(&high).unwrap()];
+            let ends = bracket(&Group { cells, unknown_rows: 0.0 }, 0.5);
+            let mut all = Vec::from_iter(low.into_iter().chain(high).map(place));
+            all.sort_unstable();
+            let (below, above) = (all[all.len() / 2 - 1], all[all.len() / 2]);
+            assert!(ends[0] <= below && above <= ends[1], "{more}");
         }
     }
 
