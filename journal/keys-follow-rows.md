@@ -19,12 +19,19 @@
 - **No bound.** A run of keys now says which versions it covers. An ancestor is dropped once its name's ledger has no key of its time, so a table that had no key is never recorded.
   Those of other names also lapse after their `key_retention`, by measured time, since a dropped table's ledger never forgets. They moved to a property of their own, which no write parses.
 - **The plan says what is a copy.** At first one rule served both statements: rows that reach the output without an aggregate or a `DISTINCT` are copies, and so are merged ones if the target has most of the source's columns. That [doubled some batches and dropped others](testing-keys-that-follow-rows.md), so each statement now has its own.
-- **An upsert records its sources,** as a transaction. Such a one used to fail if a rival changed its count. Its client has not been told that yet, so it is now applied again.
+- **An `INSERT` or upsert names its sources in its commit request.** The committer adds them to the table as it is by then, in the version that has the rows, so they conflict with nothing.
+
+| where the sources are recorded | why not, or why |
+| --- | --- |
+| In a transaction with the rows (79f6ce41) | Each changes the definition, so [rivals lose races](testing-keys-that-follow-rows.md#copies-that-lost-races), and none shares a version. |
+| By themselves, before the rows | A statement that then fails leaves keys without their rows, and a later replay is dropped. |
+| By themselves, after the rows | A crash in between leaves rows without their keys. |
+| **In the commit request** | All or nothing, in group commit. A committer of an earlier release ignores them, until the next copy from that source. |
 
 ## What it costs
 
 - An `INSERT ... SELECT` and a `CREATE TABLE ... AS` into a narrower table can be turned into a logical plan once more, and the first always reads its ledgers up to twice more.
-- A load from a staging table that has had keys since the last one takes a version to itself. The guess by size had spared those.
+- A load from a staging table that has had keys since the last one writes the table's definition again in its version. The guess by size had spared those.
 - A keyed write looks up one key for each replacement whose keys the ledger still has, which on a quiet table can be several times `key_retention`, and its commit request has 75 bytes for each. A forwarder's request is parted if it would name over 65,536.
 
 ## What no fix can reach

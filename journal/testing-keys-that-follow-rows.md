@@ -22,7 +22,22 @@ The tests are `a_key_outlasts_a_replacement_by_way_of_a_narrow_summary` and `a_t
 
 - A table that got only some of another's readings by `INSERT`, or its latest by an upsert, is now a copy, as after `AS`. If the first is made anew from it, a replay under the old keys adds nothing. The same statements used to double a resend, and no rule can serve both. Use new keys.
 - Distinct whole numbers or texts in a narrow table that `AS` made are taken for labels, even if they were readings.
-- **An upsert from a table that keeps getting keys can lose to its like for long.** It is a transaction, which takes no turns with other corrections. Of three that looped over the same 20 rows for 40 s, one waited 38 s, where the worst had been 4.4 s. It gives up after 100 losses. Three such loops of a plain `INSERT` did 196 statements in 12 s, down from 353.
+
+Both are [known issues](../docs/known-issues.md#rows-can-be-lost-or-changed), with tests in `copies.rs`.
+
+## Copies that lost races
+
+A copy from a table that kept getting keys was a transaction, which takes no turns with other corrections. Of three upserts that looped over the same 20 rows for 40 s, one waited 38 s, where the worst had been 4.4 s. Three loops of a plain `INSERT` did 196 statements in 12 s, down from 353.
+
+The sources now [ride in the commit request](keys-follow-rows.md#what-was-built). A new script of the same kind, on three nodes and a directory, gave this. Every count was exact.
+
+| | as a transaction, two runs | now, one run |
+| --- | --- | --- |
+| Upserts of each loop in 20 s | 232, 35, 46; 239, 32, 28 | 87, 76, 82 |
+| The longest wait of one | 4.7 s; 9.0 s | 0.7 s |
+| Plain `INSERT`s in 12 s | 272; 305 | 543 |
+
+The upserts are a fifth fewer in all, but no loop starves. `copies_share_versions_and_each_hands_down_its_keys` fails without the change. At first its upserts all had one key in common, and so took a version each: the committer does not merge those of `ON CONFLICT`.
 
 ## What held
 

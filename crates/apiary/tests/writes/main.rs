@@ -4,6 +4,7 @@
 #![allow(clippy::unwrap_used, clippy::disallowed_methods)]
 
 mod clocks;
+mod copies;
 mod gateways;
 mod keys;
 mod lines;

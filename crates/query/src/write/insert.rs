@@ -100,14 +100,8 @@ impl Engine {
             let rows = rule.during(admit, hold).await?;
             return Ok(Ack { version: snapshot.version(), rows });
         }
-        let commit = rule.during(admit, async {
-            Ok(match inheritance {
-                Some(it) => {
-                    Box::pin(transaction.commit_copies(&snapshot, (append, it), key)).await?
-                }
-                None => append.commit(key).await?,
-            })
-        });
+        let commit =
+            rule.during(admit, async { Ok(append.commit_copies(inheritance, key).await?) });
         // Its query may have been over too soon for other nodes to hear of it.
         match &self.swarm {
             Some(swarm) => swarm.follow_work(request, commit).await,

@@ -22,7 +22,7 @@ use crate::upsert::key::RowKey;
 use crate::upsert::merge::collapse_unless_overwriting;
 use crate::upsert::ranges::KeyRanges;
 use crate::upsert::write::{Identity, Proposed, Write};
-use crate::{Definition, Error, IdempotencyKey, OnMatch, Result, TableName, Version};
+use crate::{Definition, Error, IdempotencyKey, Inheritance, OnMatch, Result, TableName, Version};
 
 /// Up to this many bytes travel in the commit request, and share a file with other writers' rows. More
 /// would have the committer's uplink do what every writer's can do side by side.
@@ -51,6 +51,7 @@ pub struct Append {
     definition: Arc<Definition>,
     time_column: Option<TimeColumn>,
     former_key: Option<IdempotencyKey>,
+    inheritance: Option<Arc<Inheritance>>,
     rule: OnMatch,
     keeps_values: bool,
     gathered: Gathered,
@@ -147,6 +148,7 @@ impl Append {
             definition,
             time_column: None,
             former_key: None,
+            inheritance: None,
             rule: OnMatch::default(),
             keeps_values: false,
             gathered: Gathered::default(),
@@ -307,6 +309,16 @@ impl Append {
         self.decide(key).await?.1
     }
 
+    /// [`Append::commit`] of rows that may bring an `inheritance`, which is recorded if and when they are.
+    pub async fn commit_copies(
+        mut self,
+        inheritance: Option<Inheritance>,
+        key: Option<IdempotencyKey>,
+    ) -> Result<Ack> {
+        self.inheritance = inheritance.map(Arc::new);
+        self.commit(key).await
+    }
+
     /// What the ledger said, and what that means to the client.
     pub(crate) async fn decide(
         mut self,
@@ -319,9 +331,18 @@ impl Append {
         let key = key.map(|key| key.for_table(self.name(), first_id)).transpose()?;
         let former_key = self.former_key.map(|key| key.scoped(first_id));
         let batch_keys = std::mem::take(&mut self.gathered.keys);
+        let inheritance = self.inheritance.take();
         let (table, identity) = (
             self.table.clone(),
-            Identity { key, former_key, inherited_keys, batch_keys, follows, is_statement },
+            Identity {
+                key,
+                former_key,
+                inherited_keys,
+                batch_keys,
+                inheritance,
+                follows,
+                is_statement,
+            },
         );
         let (decision, rows) = self.finish().await?.commit(&identity).await?;
         let ack = table.acknowledge(first_id, &decision, rows).await.map_err(|error| match error {

@@ -26,7 +26,7 @@ use super::transact::Transact;
 use crate::delta::actions::Add;
 use crate::idempotency::{Key, KeyName, UsedKey, inherited_use};
 use crate::upsert::check::KeyCheck;
-use crate::{Alteration, Definition, Error, Result, Version};
+use crate::{Alteration, Definition, Error, Inheritance, Result, Version};
 
 /// Far above anything that a writer makes, so that damage cannot exhaust a committer's memory.
 const MOST_DECODED_BYTES: u64 = 64 << 20;
@@ -75,6 +75,9 @@ pub(crate) struct Request {
     /// Those of the batches of which it was [gathered](crate::Append::consists_of). None may have been used.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub(crate) batch_keys: Vec<BatchKey>,
+    /// Where its rows were copied from. That is added to the table as it is by then, so it conflicts with nothing.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(crate) inheritance: Option<Arc<Inheritance>>,
     /// The version of the [loaded](crate::Loads) rows from which it goes on. It is refused if they have been undone.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(crate) follows: Option<Version>,
@@ -204,6 +207,7 @@ impl Request {
             transcript_key: None,
             inherited_keys: Vec::new(),
             batch_keys: Vec::new(),
+            inheritance: None,
             follows: None,
             operation,
             is_statement: false,
@@ -262,7 +266,9 @@ impl Request {
             }
             _ => 0,
         };
-        let own_bytes = own_bytes + size_of_val(&self.batch_keys[..]);
+        let own_bytes = own_bytes
+            + size_of_val(&self.batch_keys[..])
+            + self.inheritance.as_ref().map_or(0, |it| it.size_bytes());
         OVERHEAD_BYTES + own_bytes + self.files().iter().map(Add::memory_bytes).sum::<usize>()
     }
 }

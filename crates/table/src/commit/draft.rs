@@ -31,8 +31,9 @@ pub(crate) struct QueuedRequest {
 /// The version after `state`, while it is being put together.
 ///
 /// A version either changes what the table is, or the rows in it, never both. Otherwise a write
-/// could be acknowledged at a version in which it cannot be seen. Nor does it both append rows and
-/// remove files: a Delta stream that skips the versions with removals would miss the appended rows.
+/// could be acknowledged at a version in which it cannot be seen. Only its ancestors change
+/// with its rows. Nor does it both append rows and remove files: a Delta stream that skips the
+/// versions with removals would miss the appended rows.
 pub(crate) struct Draft<'a> {
     state: &'a State,
     stamp: Stamp,
@@ -260,6 +261,7 @@ impl<'a> Draft<'a> {
                 let Operation::Append { rows, .. } = request.operation else {
                     unreachable!("only appends are grouped")
                 };
+                self.record_ancestors(request);
                 self.record_key(request, rows);
             }
         }
@@ -527,9 +529,28 @@ impl<'a> Draft<'a> {
                 (operation_name, *rows_removed)
             }
         };
+        self.record_ancestors(request);
         self.checked.extend(request.key_check.clone());
         self.operation_name = self.operation_name.max(operation_name);
         rows
+    }
+
+    /// Records where the rows of `request`, which has been applied, were copied from. A version defines its table
+    /// only once, and does so first, or a repair would take it for a change of columns.
+    fn record_ancestors(&mut self, request: &Request) {
+        let Some(inheritance) = &request.inheritance else { return };
+        let (table, replaced) = match self.changes.first() {
+            Some(Change::Define(table)) => (table, ..1),
+            _ => (&self.state.definition, ..0),
+        };
+        // A request for which this fails has a flaw, and is not applied.
+        if let Some(before) = table
+            && let Ok(after) = before.inheriting_late(inheritance)
+            && after.has_other_ancestors_than(before)
+        {
+            self.changes.drain(replaced);
+            self.changes.insert(0, Change::Define(Some(Arc::new(after))));
+        }
     }
 
     /// Records the key of `request`, which has been applied, with the count that its client is given.

@@ -29,6 +29,14 @@ pub(super) fn flaw(state: &State, changes: &[Change], requests: &[&Request]) -> 
         }
     }
     requests.iter().find_map(|request| match (&request.operation, &state.definition) {
+        (_, Some(table))
+            if request
+                .inheritance
+                .as_ref()
+                .is_some_and(|it| table.inheriting_late(it).is_err()) =>
+        {
+            Some("the table cannot record where its rows came from".into())
+        }
         (Operation::Append { inline: Some(rows), .. }, Some(table)) if !fits(rows, table) => {
             Some("its rows do not fit the table".into())
         }

@@ -45,11 +45,17 @@ pub(crate) struct Ancestor {
 }
 
 /// A change to the ancestors of the table with this `name`.
-#[derive(Debug, Clone, PartialEq)]
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub struct Inheritance {
     pub(crate) name: TableName,
     pub(crate) gained: Vec<Ancestor>,
     pub(crate) lapsed: Vec<Ancestor>,
+}
+
+impl Inheritance {
+    pub(crate) fn size_bytes(&self) -> usize {
+        size_of_val(&self.gained[..]) + size_of_val(&self.lapsed[..])
+    }
 }
 
 impl Provenance {
@@ -112,7 +118,7 @@ impl Definition {
     }
 
     /// The same, for a table that writers may know already.
-    pub(super) fn inheriting_late(&self, change: &Inheritance) -> Result<Definition> {
+    pub(crate) fn inheriting_late(&self, change: &Inheritance) -> Result<Definition> {
         let after = self.inheriting(change)?;
         let mut metadata = after.metadata();
         if after.restored_from() != self.restored_from() {

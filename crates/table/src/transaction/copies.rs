@@ -1,16 +1,13 @@
 //! A statement that fills a table from others records them as its [ancestors](crate::definition), in the version that
-//! has the rows. For an `INSERT` that changes the definition, and so takes a transaction. It is spared that if its
-//! sources have had no idempotency key since they were last recorded.
+//! has the rows. Outside a transaction they [ride with those](Append::commit_copies). There is nothing to record if the
+//! sources have had no idempotency key since the last time.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
 use super::Transaction;
 use crate::definition::{Ancestor, retain_with_keys};
-use crate::{
-    Ack, Alteration, Append, Definition, IdempotencyKey, Inheritance, Provenance, Result, Snapshot,
-    TableName,
-};
+use crate::{Alteration, Append, Definition, Inheritance, Provenance, Result, Snapshot, TableName};
 
 impl Transaction {
     /// What the `table` called `name` inherits if it is filled from `sources`, if anything.
@@ -71,21 +68,6 @@ impl Transaction {
         let before = self.savepoint();
         self.alter(view, Alteration::of_ancestors(inheritance))?;
         self.insert(view, append).await.inspect_err(|_| self.roll_back_to(before))
-    }
-
-    /// The same as a statement by itself, for one attempt of [`Tables::once`](crate::Tables::once).
-    pub async fn commit_copies(
-        &self,
-        view: &Snapshot,
-        (append, inheritance): (Append, Inheritance),
-        key: Option<IdempotencyKey>,
-    ) -> Result<Ack> {
-        let rows = self.insert_copies(view, append, inheritance).await?;
-        let mut held = self.held_for(view);
-        held.keep_counts_untold();
-        self.keep(held)?;
-        let ack = self.commit_with_key(view.name(), key).await?;
-        Ok(ack.unwrap_or(Ack { version: view.version(), rows }))
     }
 }
 

@@ -42,8 +42,6 @@ pub(super) struct RedoLog {
     inserts: Vector<Arc<Insert>>,
     /// Shared with savepoints, since a rollback does not make the client forget what it has read.
     is_read: Arc<AtomicBool>,
-    /// Whether the client has been told the counts of the inserts, so that those may not change.
-    is_told: bool,
     pub(super) size_bytes: usize,
 }
 
@@ -95,11 +93,6 @@ impl Held {
         self.redo_log.as_ref().is_some_and(|log| !log.is_read.load(Relaxed))
     }
 
-    /// The client learns the counts of its upserts only from the commit.
-    pub(super) fn keep_counts_untold(&mut self) {
-        self.redo_log.iter_mut().for_each(|log| log.is_told = false);
-    }
-
     /// The client is about to see its rows, which must not change after that.
     pub(super) fn note_read(&mut self) {
         if let Some(log) = self.redo_log.take() {
@@ -118,7 +111,6 @@ impl Transaction {
                 before: Arc::new(Held { redo_log: None, ..before.clone() }),
                 inserts: Vector::new(),
                 is_read: Arc::default(),
-                is_told: true,
                 size_bytes: 0,
             },
         };
@@ -164,7 +156,7 @@ impl Transaction {
         }
         held = self.apply_group(held, latest, &searcher, group, &mut counts).await?;
 
-        if log.is_told && log.inserts.iter().map(|it| &it.count).ne(&counts) {
+        if log.inserts.iter().zip(&counts).any(|(insert, count)| insert.count != *count) {
             return Err(changed);
         }
         held.rows_inserted = inserted_before + counts.iter().sum::<u64>();

@@ -24,7 +24,7 @@ use crate::idempotency::Key;
 use crate::ledger::Outcome;
 use crate::rewrite::{Condition, Deletion, Party, Upload, rewriting_bytes};
 use crate::table::Table;
-use crate::{DataFile, Definition, Error, Result, Snapshot, Version};
+use crate::{DataFile, Definition, Error, Inheritance, Result, Snapshot, Version};
 
 const MOST_REMEMBERED_BYTES: usize = 32 << 10;
 const QUIET_ATTEMPTS: usize = 4;
@@ -62,12 +62,13 @@ pub(crate) enum Proposed {
     Files,
 }
 
-/// The idempotency key of a write, as the ledger knows it.
+/// The idempotency keys of a write and of its rows, as the ledger knows them.
 pub(crate) struct Identity {
     pub(crate) key: Option<Key>,
     pub(crate) former_key: Option<Key>,
     pub(crate) inherited_keys: Vec<(Key, Version)>,
     pub(crate) batch_keys: Vec<BatchKey>,
+    pub(crate) inheritance: Option<Arc<Inheritance>>,
     pub(crate) follows: Option<Version>,
     pub(crate) is_statement: bool,
 }
@@ -199,7 +200,9 @@ impl Write {
         let writes_nothing = plan.inline.is_none() && plan.files.is_empty() && !plan.adds_own_files;
         // With a key even this must be recorded, or a second copy could undo a later correction.
         // And only the ledger can say whether a prepared part is about to remove the rows.
-        let has_key = identity.key.is_some() || !identity.batch_keys.is_empty();
+        let has_key = identity.key.is_some()
+            || !identity.batch_keys.is_empty()
+            || identity.inheritance.is_some();
         if writes_nothing && !has_key && snapshot.state().parts.is_empty() {
             return Ok(Some((unsent(Outcome::Applied), plan.rows)));
         }
@@ -293,6 +296,7 @@ impl Write {
                 follows: identity.follows,
                 inherited_keys: identity.inherited_keys.clone(),
                 batch_keys: identity.batch_keys.clone(),
+                inheritance: identity.inheritance.clone(),
                 ..Request::new(identity.key, operation)
             })
         };

@@ -82,7 +82,7 @@ async fn a_table_that_is_fed_from_ever_new_ones_lets_go_of_the_old() -> Result<(
         let inheritance = transaction.inheritance(table, provenance(&node).await?).await?.unwrap();
         let mut append = node.tables.append(&view).await?;
         append.push(rows(batch)).await?;
-        transaction.commit_copies(&view, (append, inheritance), None).await?;
+        append.commit_copies(Some(inheritance), None).await?;
         counts.push(recorded(&store, &all, ("apiary-copied-from", "")));
 
         let view = node.tables.snapshot(&all).await?;
