@@ -39,6 +39,8 @@ struct State {
     moved_at: Moment,
     /// The reply that puts the time latest. Dates have whole seconds, so this is the one nearest the truth.
     latest_stated: (Moment, DateTime<Utc>),
+    /// Whether that still rests on the machine's own time, since no reply has put it later.
+    is_guessed: bool,
     /// Since when the store's clock has kept pace with ours, unless it has yet to be heard.
     in_step_since: Option<(Moment, DateTime<Utc>)>,
     /// The earlier times for which it did, each of which ended in a leap.
@@ -68,6 +70,7 @@ impl StoreClock {
             anchor,
             moved_at: anchor.0,
             latest_stated: anchor,
+            is_guessed: true,
             in_step_since: None,
             earlier_spans: Vec::new(),
             skipped: Duration::ZERO,
@@ -110,15 +113,18 @@ impl StoreClock {
         let (latest, span) = (state.time_at(now), state.span_at(now));
         if stated < latest - (now - sent) - TOLERANCE || stated > latest + TOLERANCE {
             (state.anchor, state.latest_stated) = ((now, stated), (now, stated));
-            state.moved_at = now;
+            (state.moved_at, state.is_guessed) = (now, false);
         }
         // Our own clock may be fast by this part.
         const DRIFT: u32 = 10_000;
         let (then, stated_then) = state.latest_stated;
         if stated + (now - then) / DRIFT > stated_then + (now - then) {
-            state.latest_stated = (now, stated);
-        } else if stated_then + (sent - then) - (then - sent) > stated + DATES_GRAIN {
-            // The store cut off less than this, so the machine's own clock is ahead.
+            (state.latest_stated, state.is_guessed) = ((now, stated), false);
+        } else if state.is_guessed
+            && stated_then + (sent - then) - (then - sent) > stated + DATES_GRAIN
+        {
+            // The machine's own clock is ahead, or this date is stale. Many servers renew theirs only once a second,
+            // so no reply may take back what another has shown.
             state.latest_stated = (sent, stated + DATES_GRAIN);
         }
         let time = state.time_at(now);
@@ -208,5 +214,20 @@ mod tests {
         }
         let errors_ms = clocks.map(|it| it.agreed_time_ms(env.now()) - truth().timestamp_millis());
         assert!(errors_ms.iter().all(|it| it.abs() < 150), "{errors_ms:?}");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_server_with_a_stale_date_does_not_move_the_agreed_time() {
+        let (env, start) = (Env::simulated(0), DateTime::UNIX_EPOCH + TimeDelta::days(20_000));
+        let (clock, began) = (StoreClock::new(env.clone(), start), env.now());
+        let truth = || start + env.since(began);
+        for reply in 0..200 {
+            let dated = truth() - TimeDelta::milliseconds(reply % 2 * 800);
+            let (sent, stated) = (env.now(), DateTime::from_timestamp(dated.timestamp(), 0));
+            env.sleep(Duration::from_millis(70)).await;
+            clock.observe(sent, stated.unwrap());
+            let error_ms = clock.agreed_time_ms(env.now()) - truth().timestamp_millis();
+            assert!(reply < 100 || error_ms.abs() < 150, "{error_ms} ms after reply {reply}");
+        }
     }
 }
