@@ -1,7 +1,7 @@
 # Journal
 
 One entry for each key decision: the problem, the options with their numbers, what was chosen, and what we got wrong.
-Many figures were taken on a busy machine, and say so. See [where the time goes now](the-last-run-of-the-farm.md), [in the run before](the-farm-a-third-time.md), [after races and halos](the-farm-after-races-and-halos.md) and [on 49dae4aa](where-the-time-goes-on-49dae4aa.md), [where the main job stood before](where-the-main-job-stands.md), [the round side by side](the-round-side-by-side.md), [the final timings](the-final-timings.md) and [the baseline](baseline.md).
+Many figures were taken on a busy machine, and say so. See [where the time goes now](the-farm-a-fifth-time.md), in the [fourth](the-last-run-of-the-farm.md) and [third](the-farm-a-third-time.md) runs, [after races and halos](the-farm-after-races-and-halos.md) and [on 49dae4aa](where-the-time-goes-on-49dae4aa.md), [where the main job stood before](where-the-main-job-stands.md), [the round side by side](the-round-side-by-side.md), [the final timings](the-final-timings.md) and [the baseline](baseline.md).
 
 **Bugs**
 - [Every known bug, fixed or not](bugs/README.md), and [what the fixes cost](what-the-fixes-cost.md)
