@@ -15,5 +15,5 @@ This tried [the new estimates and carried windows](quantiles-on-the-farm.md) on 
 
 Of 16 awkward questions, seven missed their brackets and took a second job. None did before.
 
-- **Five are of flat stretches, ties and outliers.** They used to get no estimate, so they now take a pass more. Three other questions take a pass less. This is not mended.
+- **Five are of flat stretches, ties and outliers.** They used to get no estimate, so they now take a pass more. Four other questions take a pass less. This is not mended.
 - **Two are quartiles of sensors whose levels lie apart,** which used to take one pass. The doubt is judged near the quantile, and that could be in a gap where no cell has any. It is now judged at the quantile itself in that case, and both take one pass again.
