@@ -33,14 +33,18 @@ fn keep_every_promise(seeds: impl Iterator<Item = u64> + Send) -> Vec<Outcome> {
 }
 
 #[test]
-fn the_first_hundred_seeds_keep_every_promise() {
+fn the_first_two_hundred_seeds_keep_every_promise() {
     let outcomes = keep_every_promise(0..100);
     let indexed = outcomes.iter().filter(|outcome| outcome.key_index_reads >= 20).count();
     assert!(indexed >= 10, "only {indexed} runs used the index of keys");
     let listed = outcomes.iter().filter(|outcome| outcome.table_manifest_reads >= 5).count();
     assert!(listed >= 10, "only {listed} runs caught up by manifests");
     let read = |count: fn(&Outcome) -> u64| outcomes.iter().map(count).sum::<u64>();
-    assert!(read(|it| it.histograms_read) >= 10 && read(|it| it.partials_read) >= 10);
+    assert!(read(|it| it.histograms_read) >= 10);
+    // Few runs read a partial result, so any change of timing moves the count of a hundred by half.
+    let more = keep_every_promise(100..200);
+    let partials = outcomes.iter().chain(&more).map(|outcome| outcome.partials_read).sum::<u64>();
+    assert!(partials >= 20, "only {partials} partial results were read");
     let bad_luck = outcomes.into_iter().filter_map(|outcome| outcome.bad_luck);
     assert!(bad_luck.filter(|it| it.deaths >= 8).count() >= 10, "too few claimants were killed");
 }
