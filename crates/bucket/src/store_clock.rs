@@ -12,6 +12,9 @@ use crate::{Env, Moment};
 /// Stores state the time in whole seconds, so a smaller disagreement proves nothing.
 const TOLERANCE: TimeDelta = TimeDelta::seconds(2);
 const DATES_GRAIN: TimeDelta = TimeDelta::seconds(1);
+/// Many servers renew their date only once a second. A step back for such a date would shift a committer's stamps, by which
+/// all its writers time their reads.
+const STALE_DATE: TimeDelta = TimeDelta::seconds(1);
 /// The machines of one store agree on the time to within this. A longer step is a leap.
 const MOST_DISORDER: TimeDelta = TimeDelta::seconds(60);
 /// A clock that leaps all the time must not fill the memory.
@@ -111,7 +114,8 @@ impl StoreClock {
         let mut state = self.state.lock();
         let now = self.env.now();
         let (latest, span) = (state.time_at(now), state.span_at(now));
-        if stated < latest - (now - sent) - TOLERANCE || stated > latest + TOLERANCE {
+        let earliest = latest - (now - sent) - STALE_DATE;
+        if stated < earliest - TOLERANCE || stated > latest + TOLERANCE {
             (state.anchor, state.latest_stated) = ((now, stated), (now, stated));
             (state.moved_at, state.is_guessed) = (now, false);
         }
@@ -123,8 +127,7 @@ impl StoreClock {
         } else if state.is_guessed
             && stated_then + (sent - then) - (then - sent) > stated + DATES_GRAIN
         {
-            // The machine's own clock is ahead, or this date is stale. Many servers renew theirs only once a second,
-            // so no reply may take back what another has shown.
+            // The machine's own clock is ahead, or this date is stale. So no reply takes back what another has shown.
             state.latest_stated = (sent, stated + DATES_GRAIN);
         }
         let time = state.time_at(now);
@@ -217,17 +220,18 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    async fn a_server_with_a_stale_date_does_not_move_the_agreed_time() {
+    async fn a_server_with_a_stale_date_does_not_move_the_time() {
         let (env, start) = (Env::simulated(0), DateTime::UNIX_EPOCH + TimeDelta::days(20_000));
         let (clock, began) = (StoreClock::new(env.clone(), start), env.now());
         let truth = || start + env.since(began);
         for reply in 0..200 {
-            let dated = truth() - TimeDelta::milliseconds(reply % 2 * 800);
+            let dated = truth() - TimeDelta::milliseconds(reply % 2 * 1_100);
             let (sent, stated) = (env.now(), DateTime::from_timestamp(dated.timestamp(), 0));
             env.sleep(Duration::from_millis(70)).await;
             clock.observe(sent, stated.unwrap());
             let error_ms = clock.agreed_time_ms(env.now()) - truth().timestamp_millis();
             assert!(reply < 100 || error_ms.abs() < 150, "{error_ms} ms after reply {reply}");
+            assert_eq!(clock.now(), truth());
         }
     }
 }
